@@ -69,9 +69,12 @@ func (c *Chain) lastReadable(ctx context.Context, listed []object.Info) (*Manife
 	return nil, nil
 }
 
+// ManifestKey returns where a manifest is stored.
+func ManifestKey(id cluster.ShardID, number uint64) string { return numbered(manifestsOf(id), number) }
+
 // Read returns one manifest.
 func (c *Chain) Read(ctx context.Context, number uint64) (*Manifest, error) {
-	key := numbered(manifestsOf(c.id), number)
+	key := ManifestKey(c.id, number)
 	m := new(storedManifest)
 	if err := read(ctx, c.store, key, manifestMagic, m); err != nil {
 		return nil, err
@@ -84,7 +87,7 @@ func (c *Chain) Read(ctx context.Context, number uint64) (*Manifest, error) {
 
 // publish returns nil only if m has become the head.
 func (c *Chain) publish(ctx context.Context, m *Manifest) error {
-	err := create(ctx, c.store, numbered(manifestsOf(c.id), m.Number), manifestMagic, m.stored())
+	err := create(ctx, c.store, ManifestKey(c.id, m.Number), manifestMagic, m.stored())
 	if errors.Is(err, fs.ErrExist) {
 		return ErrOvertaken
 	}

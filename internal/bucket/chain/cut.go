@@ -129,7 +129,7 @@ func ReadHeads(ctx context.Context, s object.Store) (readable []*Manifest, damag
 			return nil, nil, err
 		}
 		if head.Damaged() {
-			damaged = append(damaged, numbered(manifestsOf(id), head.Highest))
+			damaged = append(damaged, ManifestKey(id, head.Highest))
 			shards = max(shards, int(id)+2) // Only a readable manifest tells how many there are.
 		}
 		if head.Manifest != nil {
@@ -146,7 +146,7 @@ func (c *Chain) requireHead(ctx context.Context, skipDamaged bool) (*Manifest, e
 	case err != nil:
 		return nil, err
 	case head.Damaged() && !skipDamaged:
-		return nil, fault.Invalid("%s is damaged; --skip-damaged takes the manifest before it", numbered(manifestsOf(c.id), head.Highest))
+		return nil, fault.Invalid("%s is damaged; --skip-damaged takes the manifest before it", ManifestKey(c.id, head.Highest))
 	case head.Manifest == nil:
 		return nil, c.errUnsaved()
 	}

@@ -118,17 +118,13 @@ func (u *Uploader) SavedGrids() []*cluster.Grid {
 
 // SavedCopies is host.Config.SavedCopies.
 func (u *Uploader) SavedCopies(ctx context.Context, m *cluster.Map, g *cluster.Grid) ([]host.SavedCopy, error) {
-	p, err := u.ownPlace(ctx, m)
-	if err != nil {
-		return nil, err
-	}
 	former := widen.Former(m.Layout, g, nil)
 	byShard := make([][]host.SavedCopy, len(former))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(savesAtOnce)
 	for i, id := range former {
 		reads.Go(func() (err error) {
-			byShard[i], err = p.savedCopies(ctx, m, id, g)
+			byShard[i], err = u.savedCopies(ctx, m, id, g)
 			return err
 		})
 	}
@@ -141,11 +137,12 @@ func (u *Uploader) SavedCopies(ctx context.Context, m *cluster.Map, g *cluster.G
 }
 
 // savedCopies returns a shard's last manifest under each earlier placement of a metric, back to where a cut could go.
-func (p *place) savedCopies(ctx context.Context, m *cluster.Map, id cluster.ShardID, g *cluster.Grid) (copies []host.SavedCopy, _ error) {
-	head, err := p.ownHead(ctx, m, id)
-	if head == nil {
-		return nil, err
+func (u *Uploader) savedCopies(ctx context.Context, m *cluster.Map, id cluster.ShardID, g *cluster.Grid) (copies []host.SavedCopy, _ error) {
+	last, err := u.lastSave(ctx, m, id)
+	if err != nil || last.head == nil {
+		return nil, cmp.Or(err, last.unread)
 	}
+	p, head := last.place, last.head
 	before := g.Version.Generation
 	for number := head.Number; number >= max(head.Settled.Number, 1); number-- {
 		manifest, err := chain.New(p, id).Read(ctx, number)

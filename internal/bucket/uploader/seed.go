@@ -67,17 +67,17 @@ func (u *Uploader) restore(ctx context.Context, req host.Seeding) *controlapi.Lo
 // recover loads the cluster's last manifest after a loss, if that is later than the node's own log. The operator has accepted a loss,
 // but replicas must not differ, so a damaged object makes the shard wait until a view gives that up too.
 func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.LoadFailure {
-	p, err := u.ownPlace(ctx, req.Map)
+	last, err := u.lastSave(ctx, req.Map, req.Shard)
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
 	}
-	head, err := p.ownHead(ctx, req.Map, req.Shard)
+	p, head := last.place, last.head
 	var skipped []string
-	if fallback := req.Map.Shards[req.Shard].View.Fallback; head != nil && fallback != nil {
-		head, skipped = nil, fallback.Skipped
-		if fallback.Manifest > 0 {
-			head, err = chain.New(p, req.Shard).Read(ctx, fallback.Manifest)
-		}
+	if fallback := req.Map.Shards[req.Shard].View.Fallback; fallback != nil {
+		head, err = last.instead(ctx, fallback)
+		skipped = fallback.Skipped
+	} else if failure := last.doubt(ctx, req.Map, req.Shard); failure != nil {
+		return failure
 	}
 	if err == nil {
 		err = u.requireMovedMetrics(ctx, p, head, req)
@@ -99,18 +99,6 @@ func (u *Uploader) ownPlace(ctx context.Context, m *cluster.Map) (*place, error)
 	}
 	_, err := u.ownFolder(ctx, p, false)
 	return p, err
-}
-
-// ownHead returns a shard's last manifest, or nil if this cluster has saved none.
-func (p *place) ownHead(ctx context.Context, m *cluster.Map, id cluster.ShardID) (*chain.Manifest, error) {
-	head, err := chain.New(p, id).Head(ctx)
-	if err == nil && head.Manifest == nil {
-		err = requireClaimed(ctx, p, m)
-	}
-	if err != nil || !isOwn(head.Manifest, m) || m.NeverHad(head.Ballot) {
-		return nil, err
-	}
-	return head.Manifest, nil
 }
 
 var errEmptyBucket = errors.New("the bucket is empty, as when its file system is not mounted; " +

@@ -1,0 +1,99 @@
+package uploader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harborline.example/tidemark/internal/bucket/chain"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+)
+
+// After a loss, a shard goes on from its latest save in any bucket that the cluster has had. If something that cannot be read may be
+// a later one, it waits until an operator gives that up too.
+
+// lastSave is the latest that can be read.
+type lastSave struct {
+	place   *place
+	head    *chain.Manifest // nil if this cluster has saved none
+	damaged uint64          // the number of a later manifest in that place, or 0
+	unread  error           // of a former bucket, if no other has a head
+}
+
+// lastSave passes over a former bucket that fails once another has the shard, since it may be gone for good.
+func (u *Uploader) lastSave(ctx context.Context, m *cluster.Map, id cluster.ShardID) (lastSave, error) {
+	present, err := u.ownPlace(ctx, m)
+	if err != nil {
+		return lastSave{}, err
+	}
+	last, err := present.lastSave(ctx, m, id)
+	if err != nil {
+		return last, err
+	}
+	for _, url := range m.FormerBuckets {
+		brief, cancel := context.WithTimeout(ctx, formerTimeout)
+		former, err := u.placeAt(url).lastSave(brief, m, id)
+		cancel()
+		if errors.Is(err, errEmptyBucket) {
+			err = errors.New("it is empty, as when its file system is not mounted")
+		}
+		switch {
+		case former.head != nil && (last.head == nil || former.head.Position.Compare(last.head.Position) > 0) && last.damaged == 0:
+			last = former
+		case last.head != nil, last.damaged > 0:
+		case err != nil:
+			last.unread = fmt.Errorf("the former bucket %s cannot be read: %w", url, err)
+		case former.damaged > 0:
+			last.unread = fmt.Errorf("%s in the former bucket %s is damaged", chain.ManifestKey(id, former.damaged), url)
+		}
+	}
+	return last, ctx.Err()
+}
+
+func (p *place) lastSave(ctx context.Context, m *cluster.Map, id cluster.ShardID) (lastSave, error) {
+	last := lastSave{place: p}
+	head, err := chain.New(p, id).Head(ctx)
+	if err == nil && head.Manifest == nil {
+		err = requireClaimed(ctx, p, m)
+	}
+	if err != nil {
+		return last, err
+	}
+	if head.Damaged() {
+		last.damaged = head.Highest
+	}
+	if isOwn(head.Manifest, m) && !m.NeverHad(head.Ballot) {
+		last.head = head.Manifest
+	}
+	return last, nil
+}
+
+// doubt returns nil if there is no later save.
+func (s lastSave) doubt(ctx context.Context, m *cluster.Map, id cluster.ShardID) *controlapi.LoadFailure {
+	switch {
+	case s.damaged > 0:
+		failure := &controlapi.LoadFailure{Shard: id, Text: chain.ManifestKey(id, s.damaged) + " is damaged", Damaged: true}
+		offerEarlierSave(ctx, s.place, &chain.Manifest{Shard: id, Number: s.damaged}, m, failure)
+		return failure
+	case s.unread != nil:
+		return &controlapi.LoadFailure{Shard: id, Text: s.unread.Error() + " (no other bucket has the shard)", Remedy: new(cluster.Seed)}
+	}
+	return nil
+}
+
+// instead returns the manifest that an operator has settled for, or nil. Replicas must not differ, so it fails on a node that cannot
+// see the bucket which that is in.
+func (s lastSave) instead(ctx context.Context, fallback *cluster.Seed) (*chain.Manifest, error) {
+	if fallback.Manifest == 0 {
+		return nil, nil
+	}
+	if s.head == nil {
+		return nil, s.unread
+	}
+	manifest, err := chain.New(s.place, s.head.Shard).Read(ctx, fallback.Manifest)
+	if err == nil && len(fallback.Skipped) > 0 && manifest.Position != fallback.At {
+		return nil, errors.New("the former bucket that has the shard's last save cannot be read")
+	}
+	return manifest, err
+}
