@@ -268,7 +268,18 @@ func (w *Writer) prepareDeletion(ctx context.Context, m *cluster.Map, e *erasure
 	return failure
 }
 
-// callNodes sends each node its frame, and passes on the outcomes one at a time.
+// deletionCallBytes bounds one call to a node. Each shard's entry repeats all the selectors, which may be long.
+const deletionCallBytes = 4 << 20
+
+func entriesPerCall(f batch.Frame) int {
+	longest := 1
+	for i := range f {
+		longest = max(longest, len(f[i].Data))
+	}
+	return max(1, deletionCallBytes/longest)
+}
+
+// callNodes sends each node its frame, a part at a time if it is large, and passes on the outcomes one at a time.
 func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Method, began time.Time, frames map[cluster.ID]batch.Frame,
 	outcome func(cluster.ID, batch.Frame, []byte, error),
 ) {
@@ -278,17 +289,22 @@ func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Metho
 	)
 	for node, f := range frames {
 		calls.Go(func() {
-			var reply []byte
 			var err error
-			if method == batch.WriteMethod {
-				err = w.addTicket(ctx, m.Members[node], f, began)
+			for part := range slices.Chunk(f, entriesPerCall(f)) {
+				var reply []byte
+				if fault.KindOf(err) != fault.KindLimit { // A node that has no room is spared the rest.
+					err = ctx.Err()
+				}
+				if err == nil && method == batch.WriteMethod {
+					err = w.addTicket(ctx, m.Members[node], part, began)
+				}
+				if err == nil {
+					reply, err = w.callNode(ctx, m.Members[node], method, part)
+				}
+				mu.Lock()
+				outcome(node, part, reply, err)
+				mu.Unlock()
 			}
-			if err == nil {
-				reply, err = w.callNode(ctx, m.Members[node], method, f)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			outcome(node, f, reply, err)
 		})
 	}
 	calls.Wait()

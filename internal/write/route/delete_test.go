@@ -3,6 +3,7 @@ package route_test
 import (
 	"bytes"
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -55,5 +56,43 @@ func TestADeletionComesToANodeAFewShardsAtATime(t *testing.T) {
 		require.NoError(t, w.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{{job}}}))
 		require.Equal(t, len(c.Map().Shards), c.entries)
 		require.LessOrEqual(t, c.longest, 32)
+	})
+}
+
+// weighedFrames are nodes that find nothing to delete, and note the size of what they are sent.
+type weighedFrames struct {
+	slowDisks
+	prepared, largest int
+}
+
+func (c *weighedFrames) Start(node string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	var frame batch.Frame
+	prepares := m == batch.PrepareMethod && frame.Decode(req) == nil
+	c.mu.Lock()
+	c.largest = max(c.largest, len(req))
+	c.prepared += len(frame)
+	c.mu.Unlock()
+	if !prepares {
+		return c.slowDisks.Start(node, m, req, offered, done)
+	}
+	go done(bytes.Repeat([]byte{batch.FoundNothing}, len(frame)), nil)
+	return func() {}
+}
+
+func TestALongDeletionComesToANodeInSmallFrames(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := &weighedFrames{slowDisks: slowDisks{Cluster: routetest.New(3)}}
+		w := route.New(route.Config{Source: c, Pool: c})
+		defer w.Close()
+		user := labels.MustNewMatcher(labels.MatchEqual, "user", strings.Repeat("u", 200<<10))
+		err := w.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{{user}}})
+		require.Less(t, c.largest, 5<<20)
+		require.NoError(t, err)
+		copies := 0
+		for _, shard := range c.Map().Shards {
+			copies += len(shard.View.InSync)
+		}
+		require.Equal(t, copies, c.prepared)
+		require.GreaterOrEqual(t, c.entries, len(c.Map().Shards))
 	})
 }
