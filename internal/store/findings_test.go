@@ -94,3 +94,25 @@ func TestKnownAnUnpreparedDeletionMatchesWhileItsShardWaits(t *testing.T) {
 	}
 	knownbug.Open(t, "slow-deletion-stalls-shard", broken)
 }
+
+func TestKnownADeletionWithManySelectorsMatchesWhileItsShardWaits(t *testing.T) {
+	const series, selectors = 2000, 100
+	sh, apply := loneShard(t)
+	var b batch.Builder
+	for i := range series {
+		b.Float(b.Define(labels.FromStrings("__name__", "m", "path", fmt.Sprintf("/api/v2/shop/eu-west/users/%d/orders/%012x/items", i, i))), 15, 1)
+	}
+	apply(b.Append(nil))
+	d := batch.Deletion{MaxT: 20}
+	for i := range selectors {
+		m := labels.MustNewMatcher(labels.MatchRegexp, "path", fmt.Sprintf(".*/(users?|accounts?)/0*%d([/?].*)?", series+i))
+		d.Selectors = append(d.Selectors, []*labels.Matcher{m})
+	}
+	_, err := sh.PrepareDeletion(t.Context(), d.Append(nil))
+	require.NoError(t, err)
+	var broken error
+	if left := series*selectors - len(sh.store.findings.matched); left > 0 {
+		broken = fmt.Errorf("%d of %d matches are left to the entry", left, series*selectors)
+	}
+	knownbug.Open(t, "many-selectors-stall-shard", broken)
+}
