@@ -75,7 +75,7 @@ func folderBlocks(ctx context.Context, scratch, path string) ([]Block, []zeroedE
 	if err != nil || !copied.exist {
 		return found, nil, err
 	}
-	logged, err := logBlocks(ctx, scratch, found)
+	logged, err := logBlocks(ctx, scratch, found, copied.renamed)
 	if err != nil {
 		return nil, nil, fmt.Errorf("the write-ahead log of %s: %w", path, err)
 	}

@@ -29,7 +29,7 @@ func TestASeriesWithTwoDeletionsIsReadFromALogAndFromABlock(t *testing.T) {
 
 		blocks, err := blocksIn(db.Dir())
 		if !inBlock {
-			blocks, err = logBlocks(t.Context(), db.Dir(), nil)
+			blocks, err = logBlocks(t.Context(), db.Dir(), nil, nil)
 		}
 		require.NoError(t, err)
 		require.Len(t, blocks, 1)

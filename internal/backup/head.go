@@ -30,7 +30,7 @@ func dropMarkers(dir string) error {
 // copyChunks copies the chunks of the samples that came in order from the data folder dir to scratch. A replay alone
 // drops the histograms of a request that had a stale marker among them. As Prometheus does, it leaves to the log all that follows damage.
 // The chunks of the references in renamed get new ones.
-func copyChunks(scratch, dir string, renamed map[chunks.HeadSeriesRef]chunks.HeadSeriesRef) (isWhole bool, _ error) {
+func copyChunks(scratch, dir string, renamed renaming) (isWhole bool, _ error) {
 	if _, err := os.Stat(filepath.Join(dir, chunksDir)); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -54,7 +54,7 @@ func copyChunks(scratch, dir string, renamed map[chunks.HeadSeriesRef]chunks.Hea
 	damage = from.IterateAllChunks(func(series chunks.HeadSeriesRef, ref chunks.ChunkDiskMapperRef, mint, maxt int64, _ uint16, _ chunkenc.Encoding, late bool) error {
 		chunk, damage := from.Chunk(ref)
 		if damage == nil && !late {
-			to.WriteChunk(cmp.Or(renamed[series], series), mint, maxt, chunk, false, func(failed error) { err = failed })
+			to.WriteChunk(renamed.of(series), mint, maxt, chunk, false, func(failed error) { err = failed })
 		}
 		return cmp.Or(damage, err)
 	})

@@ -72,7 +72,7 @@ func (o *overtaken) noteHistogram(ref chunks.HeadSeriesRef, t int64) bool {
 }
 
 // keepOvertaken adds the overtaken histograms of wal, from the time since on, to the log of late samples.
-func keepOvertaken(wal, late *wlog.WL, since int64) error {
+func keepOvertaken(wal, late *wlog.WL, since int64, renamed renaming) error {
 	o := overtaken{record.NewDecoder(nil, slog.New(slog.DiscardHandler)), map[chunks.HeadSeriesRef]logged{}}
 	encoder := record.Encoder{EnableSTStorage: true} // Its one record takes all schemas.
 	_, err := eachReplayed(wal.Dir(), -1, func(logged []byte) error {
@@ -80,6 +80,9 @@ func keepOvertaken(wal, late *wlog.WL, since int64) error {
 		found = slices.DeleteFunc(found, func(s record.RefFloatHistogramSample) bool { return s.T < since })
 		if err != nil || len(found) == 0 {
 			return err
+		}
+		for i := range found {
+			found[i].Ref = renamed.of(found[i].Ref)
 		}
 		data, _ := encoder.FloatHistogramSamples(found, nil)
 		return late.Log(data)

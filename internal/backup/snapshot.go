@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -115,52 +117,59 @@ func (l *lineage) needsSnapshot() bool {
 
 // copySnapshot copies the memory snapshot of the data folder dir to scratch, if the log that is there goes on from it.
 // A snapshot has only each series' newest chunk, so it is of no use unless hasChunks.
-func copySnapshot(scratch, dir string, hasChunks bool) error {
+// It returns the references that it has had to change in scratch.
+func copySnapshot(scratch, dir string, hasChunks bool) (renaming, error) {
 	snapshot, savedUntil, _, err := tsdb.LastChunkSnapshot(dir)
 	if errors.Is(err, record.ErrNotFound) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	const remedy = "Stop Prometheus cleanly and import again, or import a snapshot from its API"
 	l := lineage{newReferences(), newReferences(), newReferences()}
 	if err := eachRecord(wholeLog(snapshot), l.saved.addSaved); err != nil {
-		return fmt.Errorf("%s is damaged: %w. %s", snapshot, err, remedy)
+		return nil, fmt.Errorf("%s is damaged: %w. %s", snapshot, err, remedy)
 	}
 	wal := filepath.Join(scratch, "wal")
 	if _, last, err := wlog.Segments(wal); err != nil || last < savedUntil { // The log has been removed since.
-		return err
+		return nil, err
 	}
 	if _, err := eachReplayed(wal, -1, l.whole.addLogged); err != nil {
-		return err
+		return nil, err
 	}
 	checkpoint, err := eachReplayed(wal, savedUntil, l.later.addLogged)
 	switch {
 	case err != nil || !l.followsSnapshot():
-		return err
+		return nil, err
 	case !hasChunks && l.needsSnapshot():
-		return fmt.Errorf("%s is damaged or being written, and the log does not name all its series. %s", filepath.Join(dir, chunksDir), remedy)
+		return nil, fmt.Errorf("%s is damaged or being written, and the log does not name all its series. %s", filepath.Join(dir, chunksDir), remedy)
 	case !hasChunks:
-		return nil
+		return nil, nil
 	case checkpoint != "": // It keeps every series that has had a reference which is in use.
 		if err := rewriteLog(checkpoint, l.later.withoutReplaced); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if err := renameChunks(scratch, l.aliases()); err != nil {
-		return err
+	renamed := l.aliases()
+	if err := errors.Join(renameChunks(scratch, renamed), renameLate(scratch, renamed)); err != nil {
+		return nil, err
 	}
-	return os.CopyFS(filepath.Join(scratch, filepath.Base(snapshot)), os.DirFS(snapshot))
+	return renamed, os.CopyFS(filepath.Join(scratch, filepath.Base(snapshot)), os.DirFS(snapshot))
 }
 
+// renaming gives some series' references new ones.
+type renaming map[chunks.HeadSeriesRef]chunks.HeadSeriesRef
+
+func (r renaming) of(ref chunks.HeadSeriesRef) chunks.HeadSeriesRef { return cmp.Or(r[ref], ref) }
+
 // aliases maps each reference that only the log before the snapshot defines to the snapshot's for the same series.
-// A series that returns to the head gets a second reference. A replay goes back to the first, but its chunks keep the second.
-func (l *lineage) aliases() map[chunks.HeadSeriesRef]chunks.HeadSeriesRef {
+// A series that returns to the head gets a second reference. A replay goes back to the first, but its chunks and late samples keep the second.
+func (l *lineage) aliases() renaming {
 	saved := map[uint64]chunks.HeadSeriesRef{}
 	for ref, hash := range l.saved.defined {
 		saved[hash] = ref
 	}
-	aliases := map[chunks.HeadSeriesRef]chunks.HeadSeriesRef{}
+	aliases := renaming{}
 	for ref, hash := range l.whole.defined {
 		if to, ok := saved[hash]; ok && !l.saved.defines(ref) && !l.later.defines(ref) {
 			aliases[ref] = to
@@ -170,7 +179,7 @@ func (l *lineage) aliases() map[chunks.HeadSeriesRef]chunks.HeadSeriesRef {
 }
 
 // renameChunks changes the references of the chunks that have been copied to scratch.
-func renameChunks(scratch string, renamed map[chunks.HeadSeriesRef]chunks.HeadSeriesRef) error {
+func renameChunks(scratch string, renamed renaming) error {
 	if len(renamed) == 0 {
 		return nil
 	}
@@ -187,4 +196,39 @@ func renameChunks(scratch string, renamed map[chunks.HeadSeriesRef]chunks.HeadSe
 		return fmt.Errorf("the copy of %s in %s is damaged", chunksDir, scratch)
 	}
 	return err
+}
+
+// renameLate changes the references in the log of late samples that has been copied to scratch.
+func renameLate(scratch string, renamed renaming) error {
+	late := filepath.Join(scratch, "wbl")
+	if _, err := os.Stat(late); len(renamed) == 0 || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	decoder := record.NewDecoder(nil, slog.New(slog.DiscardHandler))
+	encoder := record.Encoder{EnableSTStorage: true} // Its one record takes all schemas.
+	return rewriteLog(late, func(data []byte) ([]byte, error) {
+		switch decoder.Type(data) {
+		case record.Samples, record.SamplesV2:
+			all, err := decoder.Samples(data, nil)
+			for i := range all {
+				all[i].Ref = renamed.of(all[i].Ref)
+			}
+			return encoder.Samples(all, nil), err
+		case record.HistogramSamples, record.CustomBucketsHistogramSamples, record.HistogramSamplesV2:
+			all, err := decoder.HistogramSamples(data, nil)
+			for i := range all {
+				all[i].Ref = renamed.of(all[i].Ref)
+			}
+			data, _ = encoder.HistogramSamples(all, nil)
+			return data, err
+		case record.FloatHistogramSamples, record.CustomBucketsFloatHistogramSamples, record.FloatHistogramSamplesV2:
+			all, err := decoder.FloatHistogramSamples(data, nil)
+			for i := range all {
+				all[i].Ref = renamed.of(all[i].Ref)
+			}
+			data, _ = encoder.FloatHistogramSamples(all, nil)
+			return data, err
+		}
+		return data, nil
+	})
 }

@@ -7,9 +7,12 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 )
 
@@ -18,6 +21,8 @@ type server struct {
 	*tsdb.DB
 	t   *testing.T
 	now int64
+	// window is how late a sample may be.
+	window int64
 }
 
 const serverStep = 300_000
@@ -25,6 +30,7 @@ const serverStep = 300_000
 func (s *server) open(dir string, takesSnapshots bool) {
 	options := tsdb.DefaultOptions()
 	options.EnableMemorySnapshotOnShutdown = takesSnapshots
+	options.OutOfOrderTimeWindow = s.window
 	options.NoLockfile = true
 	options.StripeSize = 16
 	options.MaxBlockChunkSegmentSize = 1 << 16
@@ -73,7 +79,12 @@ func (s *server) addSamples(found map[string]float64, q storage.Querier, err err
 		points, err := storage.ExpandSamples(set.At().Iterator(nil), nil)
 		require.NoError(s.t, err)
 		for _, p := range points {
-			found[fmt.Sprint(set.At().Labels(), p.T()/serverStep)] = p.F()
+			at := fmt.Sprint(set.At().Labels(), p.T()/serverStep)
+			if p.Type() == chunkenc.ValFloat {
+				found[at] = p.F()
+			} else {
+				found[at] = p.FH().Count
+			}
 		}
 	}
 	require.NoError(s.t, set.Err())
@@ -192,6 +203,32 @@ func TestASnapshotKeepsTheChunksOfASeriesSecondReference(t *testing.T) {
 	s.restart(true)
 	s.scrape(10, 1, 2)
 	want := s.queried()
+	require.NoError(t, s.Close())
+	require.Equal(t, want, s.imported())
+}
+
+func TestASnapshotKeepsTheLateSamplesOfASeriesSecondReference(t *testing.T) {
+	t.Parallel()
+	s := &server{t: t, window: 12 * serverStep}
+	s.open(t.TempDir(), false)
+	s.scrape(30, 1, 2)
+	s.scrape(170, 1)
+	s.scrape(10, 1, 2)
+	hole := s.now
+	s.scrape(30, 1)
+	s.scrape(10, 1, 2)
+
+	pod, app := labels.FromStrings("pod", "2"), s.Appender(t.Context())
+	must := func(_ storage.SeriesRef, err error) { require.NoError(t, err) }
+	must(app.Append(0, pod, hole+serverStep, 7))
+	for i, h := range []*histogram.Histogram{tsdbutil.GenerateTestHistogram(1), tsdbutil.GenerateTestCustomBucketsHistogram(1)} {
+		must(app.AppendHistogram(0, pod, hole+int64(2+i)*serverStep, h, nil))
+		must(app.AppendHistogram(0, pod, hole+int64(4+i)*serverStep, nil, h.ToFloat(nil)))
+	}
+	require.NoError(t, app.Commit())
+	want := s.queried()
+	s.restart(true)
+	s.restart(false)
 	require.NoError(t, s.Close())
 	require.Equal(t, want, s.imported())
 }

@@ -22,8 +22,9 @@ import (
 
 // logs is what copyLogs has found.
 type logs struct {
-	exist  bool
-	zeroed []zeroedEnd
+	exist   bool
+	zeroed  []zeroedEnd
+	renamed renaming // by copySnapshot
 }
 
 // copyLogs copies the write-ahead logs of the data folder dir to scratch, since Prometheus' library changes those that it
@@ -63,7 +64,8 @@ func copyLogs(scratch, dir string) (found logs, _ error) {
 	if err != nil {
 		return found, err
 	}
-	return found, copySnapshot(scratch, dir, hasChunks)
+	found.renamed, err = copySnapshot(scratch, dir, hasChunks)
+	return found, err
 }
 
 func remedyFor(damage error) string {
@@ -161,14 +163,14 @@ func checkRecord(data []byte) error {
 
 // logBlocks has Prometheus' library turn the logs in scratch into blocks. Tombstones, and samples that arrived in order, are
 // left out as far as the folder's own blocks reach.
-func logBlocks(ctx context.Context, scratch string, own []Block) ([]Block, error) {
+func logBlocks(ctx context.Context, scratch string, own []Block, renamed renaming) ([]Block, error) {
 	since := int64(math.MinInt64)
 	for _, b := range own {
 		if c := b.Compaction; !c.FromOutOfOrder() && !c.FromStaleSeries() && !c.FromSelectedSeries() {
 			since = max(since, b.MaxTime)
 		}
 	}
-	head, err := replayLogs(scratch, since)
+	head, err := replayLogs(scratch, since, renamed)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +200,7 @@ func logBlocks(ctx context.Context, scratch string, own []Block) ([]Block, error
 }
 
 // replayLogs returns the head that Prometheus starts with if its blocks reach to since.
-func replayLogs(scratch string, since int64) (*tsdb.Head, error) {
+func replayLogs(scratch string, since int64, renamed renaming) (*tsdb.Head, error) {
 	var logs [2]*wlog.WL
 	for i, name := range []string{"wal", "wbl"} {
 		var err error
@@ -206,7 +208,7 @@ func replayLogs(scratch string, since int64) (*tsdb.Head, error) {
 			return nil, err
 		}
 	}
-	if err := keepOvertaken(logs[0], logs[1], since); err != nil {
+	if err := keepOvertaken(logs[0], logs[1], since, renamed); err != nil {
 		return nil, errors.Join(err, logs[0].Close(), logs[1].Close())
 	}
 	options := tsdb.DefaultHeadOptions()
