@@ -150,3 +150,22 @@ func TestAnIntactSeriesHidesNoReplacedOneFromARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestSeriesThatTheirSenderCarriedOnDoNotFollowTheirStream(t *testing.T) {
+	rig.Parallel(t)
+	c, end, saved := rig.Start(t, rig.Options{Shards: 1, Spread: 1}), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	last := end - 20*minute
+	c.Write(unnamedScrapes(end, second), rig.Series("young", last, last, minute, one),
+		rig.Series("faster", last-9*minute, last, minute, one), rig.Series("restarted", last-9*minute, last, minute, one))
+	mustRun(c.Client, "backup", saved)
+	mustRun(c.Client, "delete", `{__name__=~"m|young|faster|restarted"}`, "--yes")
+	c.Write(unnamedScrapes(end, 5*second), rig.Series("young", last+15*second, last+30*second, 15*second, one),
+		rig.Series("faster", last+7*second, last+67*second, 15*second, one),
+		rig.Series("restarted", last+4*second, last+4*minute+4*second, minute, one)) // at the offset of m's other replica
+	for range 2 {
+		mustRun(c.Client, "restore", saved)
+		for metric, want := range map[string]float64{"m": 10, "young": 3, "faster": 15, "restarted": 15} {
+			require.Equal(t, []float64{want}, c.Ask(rig.Query{Expr: "count_over_time(" + metric + "[1h])", End: end}).Values(), metric)
+		}
+	}
+}

@@ -48,6 +48,12 @@ type overlap struct {
 	scrapes uint64 // a hash of their times
 }
 
+// shift is how much later the cluster has a scrape than a stream of the source. All series of that scrape share it.
+type shift struct {
+	own    tenantStream
+	offset int64
+}
+
 // finding is evidence, with a series as an example of each kind.
 type finding struct {
 	evidence
@@ -78,13 +84,16 @@ type comparison struct {
 	compared   map[overlap]bool
 	// contested has the hashes of the series with any evidence or a replaced sample in their own stream, at the depth everySeries.
 	contested map[uint64]bool
-	failure   error // why the cluster will not answer for some series
+	// adjoined has the series that are contested if a rival has that shift: their substitutes only adjoin them.
+	adjoined    map[shift][]uint64
+	rivalShifts map[shift]bool
+	failure     error // why the cluster will not answer for some series
 }
 
 func (l *loader) compare(ctx context.Context, from source, d depth) (_ *comparison, err error) {
 	c := &comparison{
 		loader: l, depth: d, streams: map[tenantStream]bool{}, found: map[meeting]finding{},
-		compared: map[overlap]bool{}, contested: map[uint64]bool{},
+		compared: map[overlap]bool{}, contested: map[uint64]bool{}, adjoined: map[shift][]uint64{}, rivalShifts: map[shift]bool{},
 	}
 	c.metrics, err = l.metricNames(ctx)
 	if err != nil || len(c.metrics) == 0 {
@@ -225,15 +234,40 @@ func (p *prober) compareWith(one *probe, streams []unnamedStream) error {
 			return err
 		}
 		for stream, theirs := range stored {
-			p.record(overlap{meeting{one.stream, stream}, scrapes}, one.series, interleave(times, theirs), sharesAny(times, theirs))
-			if p.depth == everySeries && stream == one.stream.stream && isReplaced(times, theirs) {
-				p.mu.Lock()
-				p.contested[one.series.Hash()] = true
-				p.mu.Unlock()
+			found := interleave(times, theirs)
+			p.record(overlap{meeting{one.stream, stream}, scrapes}, one.series, found, sharesAny(times, theirs))
+			if p.depth == everySeries && stream == one.stream.stream {
+				p.recordSubstitutes(one, findSubstitutes(times, theirs), found.rivals > 0)
 			}
 		}
 	}
 	return nil
+}
+
+// recordSubstitutes adds those of one series in its own stream.
+func (c *comparison) recordSubstitutes(one *probe, found substitutes, areRivals bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hash := one.series.Hash()
+	for _, offset := range found.offsets {
+		switch by := (shift{one.stream, offset}); {
+		case areRivals:
+			c.rivalShifts[by] = true
+		case found.areInside:
+			c.contested[hash] = true
+		case !found.areTooFew:
+			c.adjoined[by] = append(c.adjoined[by], hash)
+		}
+	}
+}
+
+// contestAdjoined completes contested, once every series has been compared.
+func (c *comparison) contestAdjoined() {
+	for by := range c.rivalShifts {
+		for _, hash := range c.adjoined[by] {
+			c.contested[hash] = true
+		}
+	}
 }
 
 func sharesAny(times, ascending []int64) bool {

@@ -88,8 +88,17 @@ func intervalAt(times []int64, i int) int64 {
 
 func equalGaps(a, b int64) bool { return max(a-b, b-a) <= a/gapTolerance }
 
-// isReplaced reports whether a stream lacks one of a load's times, and has another less than an interval from it. Both ascend.
-func isReplaced(load, stream []int64) bool {
+// substitutes are a stream's samples that are less than an interval from a load's times which it lacks.
+type substitutes struct {
+	offsets []int64 // from those times
+	// areInside says that one lies between the load's first and last time. The others may be from its own sender.
+	areInside bool
+	// areTooFew says that a time which the stream lacks has none.
+	areTooFew bool
+}
+
+// findSubstitutes takes the times that a load and a stream have of one series. Both ascend.
+func findSubstitutes(load, stream []int64) (found substitutes) {
 	for i, t := range load {
 		next, isStored := slices.BinarySearch(stream, t)
 		if isStored {
@@ -102,13 +111,16 @@ func isReplaced(load, stream []int64) bool {
 		if i+1 < len(load) {
 			own = min(own, load[i+1]-t)
 		}
+		before := len(found.offsets)
 		for k := max(next-1, 0); k <= next && k < len(stream); k++ {
 			_, isShared := slices.BinarySearch(load, stream[k])
 			gap := min(own, cmp.Or(intervalAt(stream, k), own))
 			if !isShared && max(t-stream[k], stream[k]-t) < gap-gap/gapTolerance {
-				return true
+				found.offsets = append(found.offsets, stream[k]-t)
+				found.areInside = found.areInside || (load[0] < stream[k] && stream[k] < load[len(load)-1])
 			}
 		}
+		found.areTooFew = found.areTooFew || len(found.offsets) == before
 	}
-	return false
+	return found
 }

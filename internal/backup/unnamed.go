@@ -137,6 +137,7 @@ func (l *loader) movable(ctx context.Context, from source, moves map[tenantStrea
 	if c.failure != nil {
 		l.result.Uncompared = fmt.Sprint(c.failure)
 	}
+	c.contestAdjoined()
 	return func(stream labels.Labels) bool {
 		return c.contested[labels.NewBuilder(stream).Del(batch.StreamLabel).Labels().Hash()]
 	}, err
