@@ -9,7 +9,6 @@ Models that tested the fixes left these. None has a test yet.
 | The store and the function can choose differently for a histogram that a replica shares with a sender that has no name, if its buckets come and go. | One of 20 seeds of the store's model with such buckets added, also with no handovers and no following of `+Inf`. |
 | After a rolling upgrade from 0.4.0, a gateway's cache may keep that release's choice between replicas. | A pair's `count` differed from `exact=true` in 2 of 5 runs, with no control. The cache's key lacks `dedup.Version`. |
 | A joined sum of huge values that cancel is wrong inside a subquery. | 70 of 200, as at ab904ff9. It may be [Prometheus' own rounding](bugs/sum-of-extremes-varies.md). |
-| An import differs from Prometheus if its memory snapshots were turned on and off. | 6 samples missing and 180 extra, once in 120 histories. A rerun did not repeat it. |
 | A gateway's restart under 30,000 rules has become dearer. | 42,000 retries and 91 s of lag, against 4,800 and 38 s at ab904ff9. One run each, on shared cores. |
 | One silent gateway delays a healthy sender's alerts on a shared recording rule. | By up to about 55 s. |
 | A read of dense replicas cannot be cancelled while it chooses among them. | Read. |
