@@ -266,6 +266,7 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		if !o.Result.Unlisted {
 			d.milestones.noteEpoch(id, o)
 		}
+		d.window.noteCommit(id)
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:
 		return fmt.Errorf("it does not lead shard %d", id)

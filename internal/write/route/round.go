@@ -123,7 +123,7 @@ func (r *writeBatch) commit(id cluster.ShardID, res *batch.Result) error {
 			s := &req.series[req.defines[from.index].series]
 			s.ref = res.Refs[i]
 			s.unlisted = res.Unlisted
-			req.ticket.release(1)
+			req.ticket.release(s.shard)
 		}
 	}
 	for i, x := range res.Rejects {

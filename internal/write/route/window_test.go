@@ -90,3 +90,52 @@ func TestRetriesForAShardThatIsDownTakeNoRoomOfSoundShards(t *testing.T) {
 		}
 	})
 }
+
+func TestRetriesForAStuckShardWhoseNodesLookUpTakeNoRoomOfSoundShards(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		c.Discard = true
+		c.Before = pause("n1")
+		m := c.Map()
+		isStuck := func(id int) bool { return m.Shards[m.ShardOf(lset(id))].View.Primary == "n1" }
+		burst := slices.DeleteFunc(span(0, 3*burstSeries), func(id int) bool { return !isStuck(id) })
+		var stuck sync.WaitGroup
+		defer stuck.Wait()
+		for range 12 {
+			stuck.Go(func() {
+				for range 3 {
+					assert.Error(t, write(w, 1, burst))
+				}
+			})
+		}
+		time.Sleep(4 * time.Second) // The first writes hold the window for half of the timeout.
+		for i := range 5 {
+			time.Sleep(4 * time.Second)
+			sound := slices.DeleteFunc(span(-(i+1)*1000, 1000), isStuck)
+			require.Less(t, took(func() { require.NoError(t, write(w, 1, sound)) }), time.Second)
+		}
+	})
+}
+
+func TestSilentShardsGetABoundedNumberOfNewSeries(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		c.Discard = true
+		busyUntil := time.Now().Add(19 * time.Second)
+		c.Before = func(context.Context, string) error {
+			time.Sleep(time.Until(busyUntil))
+			return nil
+		}
+		var stored atomic.Int64
+		var writes sync.WaitGroup
+		writes.Go(func() { assert.Error(t, write(w, 1, span(-burstSeries, burstSeries))) })
+		time.Sleep(8 * time.Second)
+		for i := range 12 {
+			writes.Go(func() {
+				if write(w, 1, span(i*burstSeries, burstSeries)) == nil {
+					stored.Add(1)
+				}
+			})
+		}
+		writes.Wait()
+		require.EqualValues(t, 6, stored.Load(), "three at once, and three after half of the timeout")
+	})
+}

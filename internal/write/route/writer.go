@@ -88,7 +88,7 @@ type Writer struct {
 	memory      *semaphore.Weighted
 	spare       *semaphore.Weighted // for small requests while memory is full; no one waits for it
 	overdraft   *semaphore.Weighted // for requests that must grow and cannot step aside
-	window      *semaphore.Weighted // of series that are under way with their labels
+	window      window              // of series that are under way with their labels
 	aside       atomic.Int64        // bytes held by requests that have given back their shares
 	uploadQueue uploadQueue
 	hungCalls   atomic.Int32 // of Scratch files
@@ -133,7 +133,7 @@ func New(cfg Config) *Writer {
 	cfg.Memory = min(cfg.Memory, usefulMemory)
 	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: newHasher(), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.spare, w.overdraft = semaphore.NewWeighted(cfg.Memory/4), semaphore.NewWeighted(w.overdraftLimit())
-	w.window = semaphore.NewWeighted(windowPerMember)
+	w.window.main, w.window.second = semaphore.NewWeighted(windowPerMember), semaphore.NewWeighted(windowPerMember)
 	w.uploadQueue = uploadQueue{capacity: cfg.Memory / 2, bodies: map[*arrival]bool{}}
 	w.uploadQueue.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, capacity: spoolBytes, logger: cfg.Logger}
 	w.series.limit, w.described.limit = keys+1, keys/16+1
