@@ -8,6 +8,6 @@
 
 **Fix.** Series take no part of the window if the map shows a member of their shard's view to be down. In the finder's run no write then failed, and the median took 0.26 s.
 
-**Cost.** The writes that are waiting when a shard returns reach it all at once. A shard that is stuck while the map shows its nodes up still takes room: the gateway cannot tell it from a busy one.
+**Cost.** The writes that are waiting when a shard returns reach it all at once. A shard that is stuck while the map shows its nodes up still took room, until [a later fix](stuck-shard-fills-window.md).
 
 **Test.** `TestRetriesForAShardThatIsDownTakeNoRoomOfSoundShards`.
