@@ -15,3 +15,4 @@ Models that tested the fixes left these. None has a test yet.
 | A lone deletion can get 503, "another deletion came first", if a shard fails over meanwhile. | Seen once in a test. It probably met its own first try. |
 | `TestNoPanelLeavesItsSummaryWhileAHotShardsKeepersChange` can fail on a crowded machine. | Once, at a load of 200 on 32 cores, four nodes did not divide the summaries in time. A node under a tenth of a core is never hot, which may be why. |
 | The recorder's scenario `flood-storm` reports violations. | 6, with 5 failed queries, in one run on a loaded machine. |
+| After going back to 0.4.0, the next widening of a metric that this release widened may not end. No sample was lost. | It had not ended after 20 to 100 s in three runs, and took 5 s in a later one. The cause is unknown. |
