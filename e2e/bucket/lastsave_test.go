@@ -86,11 +86,28 @@ func TestALostShardCanGiveUpItsDamagedManifest(t *testing.T) {
 }
 
 func TestALossBeforeTheFirstSaveInANewBucketGoesOnFromTheFormer(t *testing.T) {
-	rig.Parallel(t)
+	t.Parallel()
+	for _, first := range []string{"former", "next"} {
+		t.Run("founded with "+first, func(t *testing.T) {
+			rig.Parallel(t)
+			testLossAfterAChangeOfBucket(t, first)
+		})
+	}
+}
+
+func testLossAfterAChangeOfBucket(t *testing.T, first string) {
 	g := startGate(t)
-	flags := offloading(g.url("former"), "2d")
+	flags := offloading(g.url(first), "2d")
 	flags["node"] = []string{"--test-checkpoint-every", "2s"}
 	c := rig.Start(t, rig.Options{Shards: 1, Spread: 1, Flags: flags})
+	useBucket := func(name string) {
+		args := c.Controllers[0].Args
+		args[slices.Index(args, "--bucket")+1] = g.url(name)
+		c.Restart(c.Controllers[0])
+		rig.Until(t, "the bucket changes", func() bool { return strings.Contains(c.Run("bucket").Out, "tidemark/"+name) })
+	}
+	syncBucket(c.Client)
+	useBucket("former")
 	old, samples := history(1)
 	c.Write(old...)
 	awaitRemote(c, samples)
@@ -112,10 +129,7 @@ func TestALossBeforeTheFirstSaveInANewBucketGoesOnFromTheFormer(t *testing.T) {
 		}
 		return isSave
 	})
-	args := c.Controllers[0].Args
-	args[slices.Index(args, "--bucket")+1] = g.url("next")
-	c.Controllers[0].Kill()
-	c.Restart(c.Controllers[0])
+	useBucket("next")
 	rig.Until(t, "a save in the new bucket fails", hasTried.Load)
 
 	emptyNodes(t, c, func() {

@@ -95,7 +95,7 @@ type Seed struct {
 	Manifest uint64 `json:"manifest"`
 	// Skipped are the damaged objects that an operator has given up.
 	Skipped []string `json:"skipped,omitempty"`
-	// At is the manifest's position, in a View.Fallback that skips objects.
+	// At is the manifest's position, in a View.Fallback that skips objects or a former bucket.
 	At Position `json:"at!,omitzero"`
 }
 

@@ -7,7 +7,9 @@
 
 **Fix.** That search covers former buckets, by [one rule](loss-passes-damaged-manifest.md). So does the search for a widened metric's old shards.
 
-**Cost.** A former bucket that is gone for good costs a second `accept-loss`, but only for shards that no other bucket has. One that hangs adds 5 s to each shard's load.
+**What failed.** The first fix passed over a failing former bucket once another had the shard, to spare operators who had removed it. The model that tested that went from bucket A to B and back, and had B fail during the loss. Shards opened from A's old save, with 2,400 of 4,800 samples.
+
+**Cost.** A former bucket that is gone for good costs a second `accept-loss` at every later loss. One that hangs adds 5 s to each shard's load.
 A cluster that has never had `--local-retention`, or is not finalized, does not remember its former buckets. Its former bucket is a backup, which restores into a new cluster.
 
-**Test.** `TestALossBeforeTheFirstSaveInANewBucketGoesOnFromTheFormer`.
+**Test.** `TestALossBeforeTheFirstSaveInANewBucketGoesOnFromTheFormer`, with a new bucket that is empty or has an older save.

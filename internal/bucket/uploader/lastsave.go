@@ -18,10 +18,10 @@ type lastSave struct {
 	place   *place
 	head    *chain.Manifest // nil if this cluster has saved none
 	damaged uint64          // the number of a later manifest in that place, or 0
-	unread  error           // of a former bucket, if no other has a head
+	unread  error           // of a former bucket
 }
 
-// lastSave passes over a former bucket that fails once another has the shard, since it may be gone for good.
+// lastSave fails only with the present bucket, since a former one may be gone for good.
 func (u *Uploader) lastSave(ctx context.Context, m *cluster.Map, id cluster.ShardID) (lastSave, error) {
 	present, err := u.ownPlace(ctx, m)
 	if err != nil {
@@ -41,7 +41,6 @@ func (u *Uploader) lastSave(ctx context.Context, m *cluster.Map, id cluster.Shar
 		switch {
 		case former.head != nil && (last.head == nil || former.head.Position.Compare(last.head.Position) > 0) && last.damaged == 0:
 			last = former
-		case last.head != nil, last.damaged > 0:
 		case err != nil:
 			last.unread = fmt.Errorf("the former bucket %s cannot be read: %w", url, err)
 		case former.damaged > 0:
@@ -77,7 +76,11 @@ func (s lastSave) doubt(ctx context.Context, m *cluster.Map, id cluster.ShardID)
 		offerEarlierSave(ctx, s.place, &chain.Manifest{Shard: id, Number: s.damaged}, m, failure)
 		return failure
 	case s.unread != nil:
-		return &controlapi.LoadFailure{Shard: id, Text: s.unread.Error() + " (no other bucket has the shard)", Remedy: new(cluster.Seed)}
+		remedy := new(cluster.Seed)
+		if s.head != nil {
+			remedy = &cluster.Seed{Manifest: s.head.Number, At: s.head.Position}
+		}
+		return &controlapi.LoadFailure{Shard: id, Text: s.unread.Error() + " (it may have a later save)", Remedy: remedy}
 	}
 	return nil
 }
@@ -90,6 +93,9 @@ func (s lastSave) instead(ctx context.Context, fallback *cluster.Seed) (*chain.M
 	}
 	if s.head == nil {
 		return nil, s.unread
+	}
+	if len(fallback.Skipped) == 0 && fallback.At != (cluster.Position{}) { // Only a former bucket was given up, and it may be back.
+		return s.head, nil
 	}
 	manifest, err := chain.New(s.place, s.head.Shard).Read(ctx, fallback.Manifest)
 	if err == nil && len(fallback.Skipped) > 0 && manifest.Position != fallback.At {
