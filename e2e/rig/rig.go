@@ -99,8 +99,10 @@ func Start(t testing.TB, o Options) *Cluster {
 		flags[who] = append(flags[who], more...)
 	}
 	dir := t.TempDir()
+	ports := new(fleet.Ports) // All packages share one range, which cannot hold the members of all their tests.
+	t.Cleanup(ports.Release)
 	f, err := fleet.Start(fleet.Config{
-		Program: cmp.Or(o.Program, Program()), Dir: dir, Ports: Ports(), Flags: flags, Env: o.Env, AwaitInit: o.ByInit,
+		Program: cmp.Or(o.Program, Program()), Dir: dir, Ports: ports, Flags: flags, Env: o.Env, AwaitInit: o.ByInit,
 		Controllers: cmp.Or(o.Controllers, 1), Nodes: cmp.Or(o.Nodes, 3), Gateways: cmp.Or(o.Gateways, 1),
 	})
 	require.NoError(t, err)

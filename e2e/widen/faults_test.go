@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,13 +24,14 @@ import (
 // breakpoints is a cluster whose nodes pause themselves at a chosen moment of a move.
 type breakpoints struct {
 	*rig.Cluster
-	dir string
+	dir   string
+	taken *atomic.Int64 // requests for a move
 }
 
 func startWithBreakpoints(t *testing.T, o rig.Options) breakpoints {
 	dir := t.TempDir()
 	o.Flags = map[string][]string{"node": {"--test-breakpoints", dir, "--test-checkpoint-every", "3s"}}
-	return breakpoints{rig.Start(t, o), dir}
+	return breakpoints{rig.Start(t, o), dir, new(atomic.Int64)}
 }
 
 // moveUntil begins moves until a node has reached a moment, and returns that node. A move can be cancelled before then, since
@@ -43,7 +45,9 @@ func (b breakpoints) moveUntil(moment string, shards int) (paused *fleet.Process
 	defer stop()
 	asking.Go(func() {
 		for pulse.Sleep(ctx, 200*time.Millisecond) {
-			b.Post("/api/v1/admin/widen", url.Values{"metric": {moving}, "shards": {strconv.Itoa(shards)}})
+			if b.Post("/api/v1/admin/widen", url.Values{"metric": {moving}, "shards": {strconv.Itoa(shards)}}).Code/100 == 2 {
+				b.taken.Add(1)
+			}
 		}
 	})
 	rig.Until(b.T, "a node reaches "+moment, func() bool {
@@ -91,7 +95,8 @@ func TestAMoveSurvivesAFaultAtEveryStep(t *testing.T) {
 func testFaults(t *testing.T, moments []string, isDecided, kills bool) {
 	b := startWithBreakpoints(t, rig.Options{Nodes: 4, Gateways: 2, Shards: 8, Spread: 2})
 	l := startLoad(b.Cluster, true)
-	for _, moment := range moments {
+	for len(moments) > 0 {
+		moment, taken := moments[0], b.taken.Load()
 		before := gridOf(b.Cluster, moving).Generation
 		victim := b.moveUntil(moment, 4)
 		t.Logf("%s: %s has reached %s", time.Now().Format(time.StampMilli), victim.ID, moment)
@@ -107,6 +112,10 @@ func testFaults(t *testing.T, moments []string, isDecided, kills bool) {
 		b.AwaitWhole()
 		b.awaitEnd()
 		l.requireProgress()
+		if b.taken.Load() == taken { // No move began: a node repeated a step of the one before.
+			continue
+		}
+		moments = moments[1:]
 		if isDecided {
 			require.Greater(t, gridOf(b.Cluster, moving).Generation, before, "a move that is decided switches")
 		}

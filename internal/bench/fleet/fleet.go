@@ -17,11 +17,14 @@ import (
 // Addresses lie below those of `tidemark up` and of outgoing connections, so none is taken while its member is down.
 const firstPort, portCount = 10000, 7000
 
-// Ports hands out free loopback addresses, which stay reserved for as long as it lives.
+// Ports hands out free loopback addresses, which stay reserved until Release.
 type Ports struct{ claimed local.Ports }
 
 // Next returns an address whose port, and the n-1 after it, are free now.
 func (p *Ports) Next(n int) (string, error) { return p.claimed.Pick(firstPort, portCount, n) }
+
+// Release gives up every address.
+func (p *Ports) Release() { p.claimed.Release() }
 
 // Config describes a cluster.
 type Config struct {

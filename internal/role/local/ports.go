@@ -39,9 +39,13 @@ func (p *Ports) Claim(address string) bool {
 	if err != nil {
 		return false
 	}
-	p.hold(marker)
 	l, err := net.Listen("tcp", address)
-	return err == nil && l.Close() == nil && p.reserve(l.Addr().(*net.TCPAddr)) == nil
+	if err != nil || l.Close() != nil || p.reserve(l.Addr().(*net.TCPAddr)) != nil {
+		marker.Close()
+		return false
+	}
+	p.hold(marker)
+	return true
 }
 
 func (p *Ports) hold(c io.Closer) {
