@@ -37,7 +37,8 @@ type Key struct {
 	Size int
 	// Mode tells apart the ways to split one text, which have different leaves.
 	Mode uint8
-	// Route is of all the leaves, and of how they add. Positions, windows and marks hold only while their metrics stay where they are.
+	// Route is of all the leaves, and of the releases and the feature level that compute them.
+	// Positions, windows and marks hold only while their metrics stay where they are.
 	Route cluster.RouteStamp
 }
 

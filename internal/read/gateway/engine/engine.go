@@ -100,6 +100,7 @@ type Engine struct {
 	rounds         [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
 	admission      *sched.Admission
 	sightings      sightings
+	releases       releases
 	unparsed       *unparsed
 	looks          *rate.Limiter               // of slow queries for their summaries
 	counted        atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of

@@ -12,7 +12,6 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
@@ -107,11 +106,9 @@ func (r *run) key() cache.Key {
 	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
 	key.Tenants = r.req.scope
 	key.Mode = uint8(r.q.mode)
+	key.Route = r.e.releases.stamp(r.m)
 	for _, part := range r.q.Parts {
 		key.Route = key.Route.With(r.m.Directory().StampOf(part.Leaf.Matchers))
-		if part.Leaf.Op.Adds() && r.m.Level() >= level.Mended { // Level 1 adds in another way.
-			key.Route = key.Route.With(cluster.RouteStamp(level.Mended))
-		}
 	}
 	return key
 }
