@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
@@ -132,7 +133,8 @@ func TestHugeSamplesThatCancelAreAddedInOrder(t *testing.T) {
 	}
 }
 
-func TestASumWhoseHugeValuesCancelCanBePinned(t *testing.T) {
+// worldOfTwelves has, for each value of the label order, six series of m that add up to 12.
+func worldOfTwelves(t *testing.T) *world {
 	w := newWorld(t, small)
 	w.finalize()
 	w.now.Store(noon)
@@ -143,6 +145,30 @@ func TestASumWhoseHugeValuesCancelCanBePinned(t *testing.T) {
 			w.write(series, promql.FPoint{T: noon - 4*minute, F: terms[(i+order)%len(terms)]})
 		}
 	}
+	return w
+}
+
+// addsToTwelve fails unless every point of a query is 12.
+func (w *world) addsToTwelve(t *testing.T, query string) error {
+	res, err := w.gateway(engine.Config{}).Query(t.Context(), engine.Request{Query: query, Start: noon - 2*minute, End: noon, Step: 15 * second})
+	require.NoError(t, err)
+	require.NotEmpty(t, res.Value, query)
+	for _, s := range res.Value.(promql.Matrix) {
+		for _, p := range s.Floats {
+			if p.F != 12 {
+				return fmt.Errorf("%s gives %v", query, p.F)
+			}
+		}
+	}
+	return nil
+}
+
+func TestKnownASumOfASubqueryHasPrometheusRounding(t *testing.T) {
+	knownbug.Open(t, "subquery-sum-rounds-in-any-order", worldOfTwelves(t).addsToTwelve(t, `topk(6, sum by (order) (last_over_time(m[1m:15s])))`))
+}
+
+func TestASumWhoseHugeValuesCancelCanBePinned(t *testing.T) {
+	w := worldOfTwelves(t)
 	req := engine.Request{Query: `sum by (order) (m)`, Start: noon - 3*minute, End: noon, Step: 15 * second}
 	g := w.gateway(engine.Config{})
 	f, err := g.Footprint(t.Context(), req)
