@@ -109,3 +109,17 @@ The 4% more cores of 9e2c2e3a did not show again. No run was profiled, so no dif
 
 A group now saves each result before it writes it. A model that tested the fixes of rules ran 720,000 recorded series at 30 s, once, on a crowded machine.
 A node's disk grew by about 3 MB a second, nearly all of it log, and peaked at 924 MB in 12 minutes. Under 4c8455b0 it had 133 MB after three. Gateways took 15 to 75% more memory.
+
+## Up to cb7b3118
+
+Only the three slow runs of 2d82a9b0 were timed across a cluster's age of 300 s, when several five-minute periods fall due. So cb7b3118 warmed up for 220 s, and 0.4.0 for 150 s. That made its clusters 11 to 54 s older, and its timed queries partly others.
+
+| every run, in order | 0.4.0 | cb7b3118 |
+|---|---|---|
+| panel p99, ms | 753 / 36.2 / 34.1 | 32.5 / 30.9 / 29.4 |
+| write acknowledgement p99, ms | 1,227 / 74.2 / 72.7 | 71.3 / 70.6 / 69.9 |
+| cores | 11.19 / 8.96 / 8.22 | 8.27 / 8.18 / 7.92 |
+| peak resident GB | 50.5 / 43.8 / 42.9 | 44.3 / 45.2 / 44.2 |
+| CPU that the host withheld, s | 1,821 / 10 / 10 | 291 / 43 / 57 |
+
+The rise of the writes' p99 did not show. Their p99.9 was not kept, so its rise is not settled.

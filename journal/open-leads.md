@@ -19,3 +19,4 @@ Models that tested the fixes left these. None has a test yet.
 | If a look at all of `up` passes a query limit, small rules may stay held after an outage. | Read. |
 | Many long deletions at once may take a gateway past its memory. | 48 took one of 512 MiB to 984, before deletions were sent in parts. |
 | `restore --check` passes a truncated object under `owners/`. | Seen once. A takeover still worked. |
+| A roll may still wait for summaries that never answered. | 1 of 3 nodes had restarted after 120 s, once, on a crowded machine. |
