@@ -28,8 +28,8 @@ type job struct {
 	left    int // shards with no accepted reply; 0 also once the job has been given up
 	// tried holds the replicas that need not be asked for a shard again for now, with what they said.
 	tried map[attempt]outcome
-	// stuckSince has, by index, when the wait began for each shard that has had no replica to ask.
-	stuckSince map[int]time.Duration
+	// waits has, by index, the latest wait for each shard that has had no replica to ask.
+	waits map[int]shardWait
 }
 
 type shardState uint8

@@ -78,6 +78,34 @@ func TestAShardThatFailsLateInALongReadGetsItsWholeWait(t *testing.T) {
 	})
 }
 
+func TestAShardThatFailsTwiceInALongReadGetsAWaitEachTime(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		outage := func(d time.Duration) {
+			f.unavailableWhile(0, func(_ cluster.ShardID, at time.Duration) bool { return at < d })
+		}
+		outage(time.Hour)
+		time.AfterFunc(time.Second, func() {
+			f.unavailableWhile(8*time.Second, func(cluster.ShardID, time.Duration) bool { return true })
+		})
+		time.AfterFunc(9*time.Second, func() { outage(4 * time.Second) })
+		require.GreaterOrEqual(t, f.mustRead(t, "a").took, 13*time.Second)
+	})
+}
+
+func TestReplicasThatHoldEachTryForALeaseDoNotProlongTheWait(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		f.set(func(node string) behaviour {
+			if node != "n0" {
+				return behaviour{dead: true}
+			}
+			return behaviour{delay: 3 * time.Second, status: func(cluster.ShardID, plan.ID) shardapi.Status { return shardapi.Unavailable }}
+		})
+		o := f.read(t, "a")
+		require.Equal(t, fault.KindRefused, fault.KindOf(o.err))
+		require.Less(t, o.took, gather.DefaultTimeout+4*time.Second)
+	})
+}
+
 func TestAProbeNamesTheShardsThatDoNotAnswer(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
 		require.Empty(t, f.Unreadable(t.Context(), f.Map()))

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -25,24 +26,28 @@ func (s stuckShard) err() error {
 	return fmt.Errorf("no replica of shard %d is in sync and holds a read lease", s.id)
 }
 
+// A shardWait runs from when a shard got stuck to when it was last found so.
+type shardWait struct{ since, last time.Duration }
+
 // waitingSince returns when the wait for a job's i-th shard began, which is stuck now.
 func (r *readRound) waitingSince(j *job, i int, now time.Duration) time.Duration {
-	if j.stuckSince == nil {
-		j.stuckSince = map[int]time.Duration{}
+	if j.waits == nil {
+		j.waits = map[int]shardWait{}
 	}
-	if j.stuckSince[i] == 0 {
-		j.stuckSince[i] = now
-		// It takes a few seconds to find a shard stuck whose nodes have just died, as the survivor holds the read until its lease ends.
-		if now-r.began < r.g.cfg.Timeout/2 {
-			j.stuckSince[i] = r.began
-		}
+	w := cmp.Or(j.waits[i], shardWait{r.began, r.began})
+	// It takes a few seconds to find a shard stuck whose nodes have just died, as the survivor holds the read until its lease ends.
+	// A replica that held it for longer had taken it on, so this is a new fault.
+	if now-w.last >= r.g.cfg.Timeout/2 {
+		w.since = now
 	}
+	w.last = now
+	j.waits[i] = w
 	// If another round has given the shard up since this query arrived, the query has been waiting for it all along, as behind
 	// an identical one.
 	if at, ok := r.g.gaveUp.Load(j.shards[i]); ok && r.arrived != 0 && at.(time.Duration) >= r.arrived {
 		return r.arrived
 	}
-	return j.stuckSince[i]
+	return w.since
 }
 
 // waitOut schedules another try of the stuck shards. It refuses the query once the wait for any of them is over.
