@@ -97,16 +97,18 @@ func asDiskError(err error) error {
 }
 
 func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
-	return sh.removalBy(sh.store.findings.begin(context.Background()), d) // An entry cannot be given up.
+	return sh.removalBy(sh.store.findings.begin(context.Background(), d.Selectors), d) // An entry cannot be given up.
 }
 
 func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error) {
 	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
 	isKept := sh.keptForOthers(sh.Moves())
 	found, paired := map[segment.Key]bool{}, map[segment.Key]bool{} // Hundreds of selectors may overlap.
-	picks := func(s *Series) bool { return !found[s.key] && (!d.OnlyKept || isKept(s.Labels())) }
-	for _, ms := range d.Selectors {
-		stored, err := keysWhere(sh.Selection(ms, d.MinT, d.MaxT).in(t), picks)
+	for i := range t.searches {
+		search := &t.searches[i]
+		chosen := func(s *Series) bool { return t.chooses(search, s.Labels()) }
+		picks := func(s *Series) bool { return !found[s.key] && (!d.OnlyKept || isKept(s.Labels())) && chosen(s) }
+		stored, err := keysWhere(sh.Selection(search.shared, d.MinT, d.MaxT).in(t), picks)
 		if err != nil {
 			return nil, err
 		}
@@ -116,7 +118,7 @@ func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error
 		if d.OnlyKept { // No such series is live.
 			continue
 		}
-		held, err := sh.keysPaired(t, ms, d)
+		held, err := sh.keysPaired(t, search.shared, chosen, d)
 		if err != nil {
 			return nil, err
 		}
@@ -143,10 +145,6 @@ func (sh *Shard) addSeries(r *segment.Removal, series []segment.Key) error {
 	slices.SortFunc(r.Keys, segment.Key.Compare)
 	r.Keys = slices.Compact(r.Keys)
 	return nil
-}
-
-func keysOf(sel *Selection) ([]segment.Key, error) {
-	return keysWhere(sel, func(*Series) bool { return true })
 }
 
 func keysWhere(sel *Selection, picks func(*Series) bool) (keys []segment.Key, err error) {

@@ -83,9 +83,9 @@ func (sh *Shard) expireExemplars() {
 }
 
 func (sh *Shard) deleteExemplars(d *batch.Deletion) {
-	t, isKept := sh.store.findings.begin(context.Background()), sh.keptForOthers(sh.moves.State)
+	t, isKept := sh.store.findings.begin(context.Background(), d.Selectors), sh.keptForOthers(sh.moves.State)
 	sh.exemplars.Delete(d.Selectors, d.MinT, d.MaxT, func(lset labels.Labels) bool {
-		return t.selects(d.Selectors, lset) && (!d.OnlyKept || isKept(lset))
+		return t.selects(lset) && (!d.OnlyKept || isKept(lset))
 	})
 	sh.weighExemplars()
 }

@@ -12,69 +12,85 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // A shard's writes wait while it applies a deletion, and a regular expression can take any time. So the deletion's expressions
-// are tried while it is prepared, and the entry looks the results up. A result that is missing costs only time.
+// are tried while it is prepared, and the entry looks the results up. A result's key has all that it depends on, so one that is
+// missing costs only time.
 const (
-	// worthKeeping is the least work, in steps of package pattern, of a match whose result is kept. It doubles as they grow many.
-	worthKeeping, findingsPerDoubling = 1024, 1 << 15
-	// plainPerByte is enough for an expression like .*foo.*, which a deletion leaves to the indexes and the catalogs.
-	plainPerByte = 8
+	// worthKeeping is the least work, in steps of package pattern, of a result that is kept. It doubles as they grow many.
+	worthKeeping, matchesPerDoubling, verdictsPerDoubling = 1024, 1 << 15, 1 << 19
 	// mostPasses bounds how often a deletion goes back for the series that were born while it matched.
 	mostPasses = 4
 )
 
-// findings are the results of deletions' costly matches, by a hash of the matcher and the value. The zero value is ready.
+// findings are the results of deletions' costly work. The zero value is ready.
 type findings struct {
-	mu      sync.Mutex
-	matched map[[sha256.Size]byte]bool
-	expiry  *time.Timer // empties matched, preparedFor after the last addition
+	verdicts results // by a search's choices and the labels that they look at
+	matches  results // by a matcher and a value, which series with different verdicts can share
 }
 
-func (f *findings) get(key [sha256.Size]byte) (matched, known bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	matched, known = f.matched[key]
-	return matched, known
+type resultKey [16]byte
+
+func resultKeyOf(text []byte) resultKey {
+	sum := sha256.Sum256(text)
+	return resultKey(sum[:])
 }
 
-func (f *findings) add(key [sha256.Size]byte, matched bool, work int64) (kept bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if work>>(len(f.matched)/findingsPerDoubling) < worthKeeping {
+type results struct {
+	mu     sync.Mutex
+	byKey  map[resultKey]bool
+	expiry *time.Timer // empties byKey, preparedFor after the last addition
+}
+
+func (r *results) get(key resultKey) (result, known bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	result, known = r.byKey[key]
+	return result, known
+}
+
+func (r *results) add(key resultKey, result bool, work int64, perDoubling int) (kept bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if work>>(len(r.byKey)/perDoubling) < worthKeeping {
 		return false
 	}
-	if f.matched == nil {
-		f.matched = map[[sha256.Size]byte]bool{}
-		f.expiry = time.AfterFunc(preparedFor, f.forget)
+	if r.byKey == nil {
+		r.byKey = map[resultKey]bool{}
+		r.expiry = time.AfterFunc(preparedFor, r.forget)
 	}
-	f.matched[key] = matched
-	f.expiry.Reset(preparedFor)
+	r.byKey[key] = result
+	r.expiry.Reset(preparedFor)
 	return true
 }
 
-func (f *findings) forget() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.matched = nil
+func (r *results) forget() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.byKey = nil
 }
 
-// A trial is one pass of a deletion over a shard's series.
+// A trial is one pass of a deletion over a shard's series. Once its context has ended, what it says of a series means nothing.
 type trial struct {
 	ctx      context.Context
 	findings *findings
 	matchers map[*labels.Matcher]triedMatcher
+	searches []search
 	work     int64 // of the results that it has added to the findings
+	text     []byte
 }
 
 type triedMatcher struct {
 	pattern.Cost
-	hash [sha256.Size]byte
+	hash resultKey
 }
 
-func (f *findings) begin(ctx context.Context) *trial {
-	return &trial{ctx: ctx, findings: f, matchers: map[*labels.Matcher]triedMatcher{}}
+func (f *findings) begin(ctx context.Context, selectors [][]*labels.Matcher) *trial {
+	t := &trial{ctx: ctx, findings: f, matchers: map[*labels.Matcher]triedMatcher{}}
+	t.searches = searchesFor(selectors, func(m *labels.Matcher) pattern.Cost { return t.about(m).Cost })
+	return t
 }
 
 // in makes sel a part of a trial, and returns it.
@@ -94,22 +110,10 @@ func (t *trial) err() error {
 func (t *trial) about(m *labels.Matcher) triedMatcher {
 	tried, known := t.matchers[m]
 	if !known && isPattern(m) {
-		tried = triedMatcher{pattern.Parsed(m.Value), sha256.Sum256([]byte(m.Type.String() + m.Value))}
+		tried = triedMatcher{pattern.Parsed(m.Value), resultKeyOf([]byte(m.Type.String() + m.Value))}
 		t.matchers[m] = tried
 	}
 	return tried
-}
-
-// divide sets apart the matchers that must go through the findings. Shard.divide cannot tell, since it knows no retired series' values.
-func (t *trial) divide(ms []*labels.Matcher) (plain, intricate []*labels.Matcher) {
-	for _, m := range ms {
-		if t.about(m).PerByte > plainPerByte {
-			intricate = append(intricate, m)
-		} else {
-			plain = append(plain, m)
-		}
-	}
-	return plain, intricate
 }
 
 func (t *trial) matches(m *labels.Matcher, value string) bool {
@@ -118,30 +122,67 @@ func (t *trial) matches(m *labels.Matcher, value string) bool {
 	if work < worthKeeping {
 		return m.Matches(value)
 	}
-	key := sha256.Sum256(append(tried.hash[:], value...))
-	matched, known := t.findings.get(key)
+	t.text = append(append(t.text[:0], tried.hash[:]...), value...)
+	return t.recall(&t.findings.matches, work, matchesPerDoubling, func() bool { return m.Matches(value) })
+}
+
+// chooses reports whether a series passes one of a search's choices.
+func (t *trial) chooses(s *search, lset labels.Labels) bool {
+	find := func() bool {
+		return slices.ContainsFunc(s.choices, func(ms []*labels.Matcher) bool { return t.err() == nil && t.matchesAll(ms, lset) })
+	}
+	if len(s.perByte) == 0 {
+		return find()
+	}
+	work := s.perSeries
+	t.text = append(t.text[:0], s.hash[:]...)
+	lset.Range(func(l labels.Label) {
+		if perByte, counts := s.perByte[l.Name]; counts {
+			work += perByte * int64(len(l.Value))
+			t.text = wire.AppendString(wire.AppendString(t.text, l.Name), l.Value)
+		}
+	})
+	if work < worthKeeping {
+		return find()
+	}
+	return t.recall(&t.findings.verdicts, work, verdictsPerDoubling, find)
+}
+
+// recall returns the result that t.text stands for. It calls find unless that is known.
+func (t *trial) recall(from *results, work int64, perDoubling int, find func() bool) bool {
+	key := resultKeyOf(t.text)
+	result, known := from.get(key)
 	if !known {
-		matched = m.Matches(value)
-		if t.findings.add(key, matched, work) {
+		result = find()
+		if t.err() == nil && from.add(key, result, work, perDoubling) {
 			t.work += work
 		}
 	}
-	return matched
+	return result
 }
 
-func (t *trial) selects(selectors [][]*labels.Matcher, lset labels.Labels) bool {
-	fails := func(m *labels.Matcher) bool { return !t.matches(m, lset.Get(m.Name)) }
-	return slices.ContainsFunc(selectors, func(ms []*labels.Matcher) bool { return !slices.ContainsFunc(ms, fails) })
+func (t *trial) matchesAll(ms []*labels.Matcher, lset labels.Labels) bool {
+	return !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return !t.matches(m, lset.Get(m.Name)) })
+}
+
+// selects reports whether a series matches one of the selectors.
+func (t *trial) selects(lset labels.Labels) bool {
+	for i := range t.searches {
+		if s := &t.searches[i]; t.matchesAll(s.shared, lset) && t.chooses(s, lset) {
+			return true
+		}
+	}
+	return false
 }
 
 // matchAhead is removalOf that also tries the series with exemplars, and those that are born meanwhile.
 func (sh *Shard) matchAhead(ctx context.Context, d *batch.Deletion) (*segment.Removal, error) {
 	for pass := 1; ; pass++ {
-		t := sh.store.findings.begin(ctx)
+		t := sh.store.findings.begin(ctx, d.Selectors)
 		var withExemplars []labels.Labels
 		sh.reading(func() { withExemplars = sh.exemplars.Candidates(d.Selectors) })
 		for i := 0; i < len(withExemplars) && ctx.Err() == nil; i++ {
-			t.selects(d.Selectors, withExemplars[i])
+			t.selects(withExemplars[i])
 		}
 		r, err := sh.removalBy(t, d)
 		if err != nil || t.work <= quickWork || pass == mostPasses {

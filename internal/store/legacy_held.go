@@ -65,8 +65,8 @@ func (sh *Shard) storeHeld() (to *pairTarget, done func()) {
 
 // keysPaired returns the matching series whose pair's state a deletion changes. That must not depend on when a series
 // begins, in which replicas differ once its first samples have expired. A deletion of 0.2.0 is replayed as it was.
-func (sh *Shard) keysPaired(t *trial, ms []*labels.Matcher, d *batch.Deletion) ([]segment.Key, error) {
-	keys, err := keysOf(sh.Selection(ms, math.MaxInt64, math.MaxInt64).AllLive().in(t))
+func (sh *Shard) keysPaired(t *trial, ms []*labels.Matcher, picks func(*Series) bool, d *batch.Deletion) ([]segment.Key, error) {
+	keys, err := keysWhere(sh.Selection(ms, math.MaxInt64, math.MaxInt64).AllLive().in(t), picks)
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	return slices.DeleteFunc(keys, func(k segment.Key) bool {

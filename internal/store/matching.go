@@ -135,14 +135,13 @@ func (sel *Selection) prepare() {
 		return
 	}
 	sel.prepared = true
-	var rest, intricate []*labels.Matcher
+	var rest []*labels.Matcher
 	matches := (*labels.Matcher).Matches
 	if sel.trial != nil {
-		sel.ms, intricate = sel.trial.divide(sel.ms)
 		matches = sel.trial.matches
 	}
 	sel.ms, rest = sel.sh.divide(sel.ms)
-	if rest = slices.Concat(rest, intricate); len(rest) > 0 { // They need all the labels.
+	if len(rest) > 0 { // They need all the labels.
 		sel.sieve = &sieve{ms: rest, matches: matches, verdicts: map[verdict]bool{}}
 		sel.names = nil
 	}
