@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -22,10 +23,13 @@ type presence uint8
 const (
 	unread   presence = iota
 	away              // it had ended, or its next sample was overdue
-	due               // its next sample was due just then, and may be a stale marker that is still on its way
+	due               // its next sample may have been due just then, and may be a stale marker that is still on its way
 	expected          // its next sample was not yet due
 	proved            // it has a sample at that time, or one on each side with no end between them
 )
+
+// A sample is due within one in dueTolerance of an interval.
+const dueTolerance = 10
 
 // A Past has the presence of a tenant's live series at one time, by slot.
 type Past []presence
@@ -73,10 +77,11 @@ func (sh *Shard) guessPast(scope tenant.Scope, at int64, now time.Time, thorough
 		for _, slot := range m.Slots {
 			v := sh.recalledTimesOf(slot)
 			_, mayBeActive := v.countsAt(at, now)
+			v.Newest = sh.live.at(sh.latestStream(slot)).newest // A delayed marker is no sender's sample.
 			switch {
 			case v.Loaded || !mayBeActive:
 				past[slot] = away
-			case at > v.Newest && v.presenceSinceNewest(at) == expected && sh.hasStreamDue(slot, at):
+			case at > v.Newest && v.presenceSinceNewest(at) == expected && sh.mayBeDue(slot, at):
 				past[slot] = due
 			case at < v.Newest, thorough && v.presenceSinceNewest(at) == expected:
 				s := sh.live.at(slot)
@@ -89,16 +94,27 @@ func (sh *Shard) guessPast(scope tenant.Scope, at int64, now time.Time, thorough
 	return past, doubtful, sh.currentRuns()
 }
 
-// hasStreamDue reports whether some replica's next sample of a series was due at a time. Its stale marker would end the series.
-func (sh *Shard) hasStreamDue(slot uint32, at int64) bool {
+// mayBeDue reports whether any sender of a series may have scraped at a time after their newest samples. Its stale marker would
+// end the series. A replica that has lost the target, or is silent, can be back at any time.
+func (sh *Shard) mayBeDue(slot uint32, at int64) bool {
+	if sh.live.at(sh.latestStream(slot)).hasLostBeat() {
+		return true
+	}
 	return sh.live.at(slot).is(replicated) && slices.ContainsFunc(sh.replicas.choices[slot].streams, func(s stream) bool {
-		if s.slot == noSlot {
+		if s.slot == noSlot || dedup.RoleOf(sh.replicas.names[s.replica].name) != dedup.Sent {
 			return false
 		}
-		v := Vitals{Newest: sh.live.at(s.slot).newest}
+		own := sh.live.at(s.slot)
+		v := Vitals{Newest: own.newest}
 		v.Stale, v.Gap = sh.ending(s.slot)
-		return v.presenceSinceNewest(at) == due
+		return v.Stale || own.hasLostBeat() || v.presenceSinceNewest(at) != expected
 	})
+}
+
+// hasLostBeat reports whether a series has had several gaps, and the last does not tell when its next sample is due.
+// It may be a hole, and a sender that was held up scrapes once out of turn.
+func (s *series) hasLostBeat() bool {
+	return (s.gap == 0 || s.is(offBeat)) && s.oldest < s.newest-int64(s.gap)
 }
 
 // presenceAt takes the samples around a time. With proved it returns all the times around that one which are proved too.
@@ -134,9 +150,9 @@ func (v Vitals) presenceSinceNewest(at int64) presence {
 	switch {
 	case silent == 0:
 		return proved
-	case at > v.EndsAt(), gap > 0 && silent > gap*11/10:
+	case at > v.EndsAt(), gap > 0 && silent > gap+gap/dueTolerance:
 		return away
-	case gap > 0 && silent >= gap*9/10:
+	case gap > 0 && silent >= gap-gap/dueTolerance:
 		return due
 	}
 	return expected

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -95,4 +96,59 @@ func TestKnownASeriesWithOneSampleIsNeverDue(t *testing.T) {
 		}
 	})
 	knownbug.Open(t, "label-change-after-runaway-loses", broken)
+}
+
+// A beats has the seconds at which each replica scrapes a series. A negative one is a stale marker's.
+type beats map[string][]int64
+
+// leavesRoom reports whether an audit at some second lets a successor in ahead of the series' stale marker.
+func (b beats) leavesRoom(t *testing.T, second int64, meanwhile func(*storetest.Shard)) (leaves bool) {
+	sh, now, lset := storetest.New(t), time.Now(), ofTenant(t, "a", "__name__", "g")
+	for s := int64(1); s < second; s++ {
+		for _, replica := range slices.Sorted(maps.Keys(b)) {
+			sample := storetest.Sample{Labels: lset, Replica: replica, T: now.UnixMilli() + (s-second)*1000, V: 1}
+			if slices.Contains(b[replica], -s) {
+				sample.V = math.Float64frombits(value.StaleNaN)
+			} else if !slices.Contains(b[replica], s) {
+				continue
+			}
+			sh.Send(storetest.Request{Samples: []storetest.Sample{sample}})
+		}
+	}
+	meanwhile(sh)
+	require.NoError(t, sh.RecallEndings(t.Context(), "a", now))
+	past, err := sh.ReadPast(t.Context(), "a", now.UnixMilli(), now, false)
+	require.NoError(t, err)
+	sh.Weigh(func(s store.Scale) {
+		leaves = slices.Collect(s.Auditing(past).Metrics("a", now.UnixMilli(), now))[0].Live == 0
+	})
+	return leaves
+}
+
+func TestASeriesLeavesRoomAtAnyScrapeAfterAFault(t *testing.T) {
+	healthy := []int64{7, 12, 17, 22, 27, 32, 37, 42, 47, 52, 57}
+	for name, c := range map[string]struct {
+		beats
+		next int64
+	}{
+		"a hole":                        {beats{"": {5, 10, 15, 35}}, 40},
+		"failed scrapes":                {beats{"": {5, 10, 15, -20, 35}}, 40},
+		"a scrape out of turn":          {beats{"": {5, 10, 15, 28}}, 30},
+		"a pair's hole":                 {beats{"a": {5, 10, 15, -20, 35}, "b": {7, 12, 17, -22, 37}}, 40},
+		"the other has lost the target": {beats{"a": {3, 8, 13, 18, -23}, "b": healthy}, 42},
+		"it finds the target again":     {beats{"a": {5, 10, 15, -20}, "b": healthy}, 50},
+		"it is back after a restart":    {beats{"a": {5, 10, 15}, "b": healthy}, 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.True(t, c.leavesRoom(t, c.next, func(*storetest.Shard) {}))
+			require.True(t, c.leavesRoom(t, c.next, func(sh *storetest.Shard) { sh.Flush(); sh.Reopen() }), "after a checkpoint")
+		})
+	}
+}
+
+func TestASeriesThatIsBackOnItsBeatLeavesNoRoomBetweenScrapes(t *testing.T) {
+	a, b := []int64{5, 10, -15, 30, 35, 40}, []int64{6, 11, -16, 31, 36, 41}
+	for _, senders := range []beats{{"": a}, {"a": a, "b": b}, {"": {35, 40}}} {
+		require.False(t, senders.leavesRoom(t, 43, func(*storetest.Shard) {}), senders)
+	}
 }
