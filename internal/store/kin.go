@@ -19,7 +19,7 @@ import (
 type kinList struct {
 	key  uint64
 	head *choice
-	// None of the series has a later stale marker or beginning, and no scrape after handedUntil has both.
+	// No later scrape has a stale marker or a beginning of any of the series, and none after handedUntil has both.
 	markedUntil, begunUntil, handedUntil int64
 }
 
@@ -92,13 +92,14 @@ func (l *kinList) remove(c *choice) {
 	}
 }
 
-// noteChange says that a series may have new stale markers or beginnings in a range.
-func (l *kinList) noteChange(c *choice, in segment.Range, marked, begun bool) {
+// noteChange says that a series may have new stale markers or beginnings in a range. Their scrapes lie within skew of it.
+func (l *kinList) noteChange(c *choice, in segment.Range, skew int64, marked, begun bool) {
 	if in.MaxT > c.kin.changedUntil {
 		l.remove(c)
 		c.kin.changedUntil = in.MaxT
 		l.push(c)
 	}
+	in = widened(in, skew)
 	if marked {
 		l.markedUntil = max(l.markedUntil, in.MaxT)
 	}
@@ -112,7 +113,7 @@ func (l *kinList) noteChange(c *choice, in segment.Range, marked, begun bool) {
 
 // doubtEvents says that a live series with kin may have any events up to a time.
 func (st *replicaState) doubtEvents(c *choice, until int64) {
-	c.kin.list.noteChange(c, segment.Range{MinT: math.MinInt64, MaxT: until}, true, true)
+	c.kin.list.noteChange(c, segment.Range{MinT: math.MinInt64, MaxT: until}, dedup.LongestSkew, true, true)
 	st.forgetEvents(c)
 }
 

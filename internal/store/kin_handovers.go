@@ -173,7 +173,7 @@ func (f *family) moveMarkers(in segment.Range) error {
 		key = l.key
 	}
 	mayMove := false
-	f.inMemory(func() { mayMove = f.sh.mayHandOver(f.sh.replicas.kin[key], widened(in, dedup.LongestDelay).MinT) })
+	f.inMemory(func() { mayMove = f.sh.mayHandOver(f.sh.replicas.kin[key], widened(in, dedup.HandoverReach).MinT) })
 	if key == 0 || !mayMove || !slices.ContainsFunc(f.streams[0], dedup.Stream.HasEvents) {
 		return nil
 	}
@@ -189,14 +189,14 @@ func (f *family) moveMarkers(in segment.Range) error {
 	return nil
 }
 
-// handoversAround returns at least those within dedup.LongestDelay of a time.
+// handoversAround returns those of at least the events within dedup.HandoverReach of a time.
 func (k kinSearch) handoversAround(t int64) (dedup.Handovers, error) {
 	// A period is 4 minutes for an entry, which mostly asks about one scrape, and 70 for a read.
 	last := int64(1<<22 - 1)
 	if k.locked {
 		last = 1<<18 - 1
 	}
-	p := kinPeriod{k.locked, widened(segment.Range{MinT: t &^ last, MaxT: t | last}, dedup.LongestDelay)}
+	p := kinPeriod{k.locked, widened(segment.Range{MinT: t &^ last, MaxT: t | last}, dedup.HandoverReach)}
 	var found *foundHandovers
 	k.inMemory(func() { found = k.sh.handovers.entry(k.key, p, k.sh.generation, k.sh.floor) })
 	found.once.Do(func() {

@@ -41,7 +41,13 @@ func (sh *Shard) noteKinSample(c *choice, own *stream, t int64, v float64, appen
 		}
 		mayBeEvent = w.late || isMarker || !goesOn
 		if mayBeEvent {
-			c.kin.list.noteChange(c, w.Range, isMarker, w.late || !isMarker)
+			var skew int64
+			if w.late || (isMarker && s.gap <= 0) {
+				skew = dedup.LongestSkew
+			} else if isMarker {
+				skew = dedup.Skew(int64(s.gap))
+			}
+			c.kin.list.noteChange(c, w.Range, skew, isMarker || w.late, w.late || !isMarker)
 		}
 	}
 	near := widened(w.Range, dedup.KinReach)
@@ -51,7 +57,7 @@ func (sh *Shard) noteKinSample(c *choice, own *stream, t int64, v float64, appen
 		if n := len(c.kin.events); n > 0 && c.kin.events[n-1].T < near.MinT { // They are seldom needed again.
 			sh.replicas.listEvents(c, nil, segment.Range{MinT: near.MinT, MaxT: c.kin.listed.MaxT})
 		}
-	case !sh.mayHandOver(c.kin.list, near.MinT):
+	case !sh.mayHandOver(c.kin.list, widened(near, dedup.LongestSkew).MinT):
 		sh.replicas.forgetEvents(c)
 	default:
 		sh.kinWrites = appendKinWrite(sh.kinWrites, w)
@@ -145,7 +151,7 @@ func (sh *Shard) reviewKin(r kinReview) error {
 	search := sh.searchKin(true, first.kin.list.key, sh.live.labels(first.slot))
 	defer search.release()
 	review := func(m member, events segment.Range) error {
-		wrong, err := search.wrongTurns(m, widened(events, 2*dedup.LongestDelay), r.late)
+		wrong, err := search.wrongTurns(m, widened(events, dedup.HandoverReach+dedup.LongestDelay), r.late)
 		if err != nil || wrong.MinT > wrong.MaxT {
 			return err
 		}
@@ -162,7 +168,7 @@ func (sh *Shard) reviewKin(r kinReview) error {
 	if r.news.MinT > r.news.MaxT {
 		return nil
 	}
-	kin, err := search.findKin(widened(r.news, dedup.LongestDelay))
+	kin, err := search.findKin(widened(r.news, dedup.HandoverReach))
 	for i := 0; i < len(kin) && err == nil; i++ {
 		m := kin[i]
 		if m.live() { // Its turns may have changed with another bucket's.
@@ -236,7 +242,7 @@ func (sh *Shard) correctTurns(m member, metric uint32, wrong segment.Range) erro
 
 // forgetKin drops the turns that a deletion from a time on may have changed in the live kin of some sources' series.
 func (sh *Shard) forgetKin(sources map[uint64]bool, from int64, zones []segment.Range) {
-	from = widened(instant(from), dedup.KinReach+dedup.LongestDelay).MinT
+	from = widened(instant(from), dedup.KinReach+dedup.HandoverReach).MinT
 	for slot, c := range sh.replicas.choices {
 		hasKin := c != nil && c.slot == uint32(slot) && c.kin.list != nil
 		if !hasKin || !sources[sh.live.at(c.slot).key.Source()] {

@@ -316,6 +316,52 @@ func TestChangingLayoutsShowWhatTheFunctionChooses(t *testing.T) {
 	})
 }
 
+// skewMarkers stamps the stale markers of most scrapes as vmagent does: up to a tenth of an interval off the values.
+func (m *pairModel) skewMarkers(sent []storetest.Sample) []storetest.Sample {
+	most := []int64{5, 1500}[m.rng.IntN(2)]
+	skews := map[string]int64{}
+	for i, s := range sent {
+		scrape := fmt.Sprint(s.Replica, s.T)
+		if _, known := skews[scrape]; !known {
+			skews[scrape] = m.rng.Int64N(2*most+1) - most
+		}
+		if math.IsNaN(s.V) {
+			sent[i].T += skews[scrape]
+		}
+	}
+	return sent
+}
+
+func TestSkewedMarkersShowWhatTheFunctionChooses(t *testing.T) {
+	playChanges(t, func(m *pairModel, sc storetest.Scrapes) []storetest.Sample {
+		sent := m.changingVersions(sc, "R")
+		if m.rng.IntN(2) == 0 {
+			sent = asLayouts(sent, []string{"", "0"}[m.rng.IntN(2)])
+		}
+		return m.skewMarkers(sent)
+	})
+}
+
+// The marker and the successor come in entries of their own, in either order. b is killed before it sees the change.
+func TestAMarkerOffItsScrapesTimeLeavesOneSeriesInHistory(t *testing.T) {
+	old := strings.Repeat("1", 24)
+	for _, skew := range []int64{-1500, -1, 1, 1500} {
+		for _, markerFirst := range []bool{false, true} {
+			sent := byTime(versions("a", 0, old+"222222"), versions("b", 7, old+"RRRR22"))
+			marker := slices.IndexFunc(sent, func(s storetest.Sample) bool { return math.IsNaN(s.V) })
+			sent[marker].T += skew
+			if !markerFirst {
+				sent[marker], sent[marker+1] = sent[marker+1], sent[marker]
+			}
+			sh := storetest.New(t)
+			for samples := range slices.Chunk(sent, 1) {
+				sh.Send(storetest.Request{Samples: samples})
+			}
+			require.NoError(t, checkOneSeries(t, sh, sent[0].T, sent[len(sent)-1].T), "skew %d", skew)
+		}
+	}
+}
+
 // playChanges plays a pair's scrapes at any interval. One replica's come late, and the floor may rise.
 func playChanges(t *testing.T, scrapes func(*pairModel, storetest.Scrapes) []storetest.Sample) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
@@ -400,7 +446,7 @@ func endingsOfMany(series int64) (ended, successors []storetest.Sample) {
 
 func TestAnEntryLeavesTooManySearchesOfKinToReads(t *testing.T) {
 	m := newPairModel(t, 0)
-	ended, successors := endingsOfMany(4000)
+	ended, successors := endingsOfMany(5000)
 	m.sent = ended
 	m.Send(storetest.Request{Samples: ended})
 	m.choose()

@@ -14,6 +14,11 @@ import (
 const (
 	// KinReach is how far from an Event a sample of its series can bear on it.
 	KinReach = sampleReach
+	// LongestSkew is the most that Skew returns.
+	LongestSkew = longestBeat / 10
+	// HandoverReach is how far from an Event those of its kin can bear on its Markers. A handover that is Near takes in the markers
+	// beside it, unless they are nearer to another scrape.
+	HandoverReach = LongestDelay + 2*LongestSkew
 	// These bound the work for an Event: the streams around it, and their samples on each side.
 	mostEventStreams, mostEventSamples = 16, 64
 )
@@ -23,6 +28,10 @@ type Scrape struct {
 	Replica uint32
 	T       int64
 }
+
+// Skew returns how far a stale marker can lie from the values of its scrape, given the gap before it. vmagent stamps those with
+// the scheduled time and markers with the clock's, and lets the two differ by a tenth of an interval. That is a ninth of an early marker's gap.
+func Skew(gap int64) int64 { return min(gap/9, LongestSkew) }
 
 // An Event is a sample with which a named replica begins or ends a series, and what Choose shows of the samples around it. It is immutable.
 type Event struct {
@@ -42,6 +51,14 @@ type Event struct {
 type nearSample struct {
 	Scrape
 	isMarker, shown, delayed bool
+	// skew is how much later than T its stream has it.
+	skew int64
+}
+
+func (s nearSample) stamped() Scrape { return Scrape{s.Replica, s.T + s.skew} }
+
+func sortByTime(samples []nearSample) {
+	slices.SortStableFunc(samples, func(a, b nearSample) int { return cmp.Compare(a.T, b.T) })
 }
 
 // A sighting is one of the last two values that are shown before an Event, or of the first two from it on.
@@ -55,6 +72,14 @@ func (e Event) Reach() int64 { return min(5*e.gap+2*(batchDelay+longestScrape), 
 
 // Near returns how far from the Event its Markers and sightings can lie.
 func (e Event) Near() int64 { return min(e.Reach()/2, LongestDelay) }
+
+// skew returns how far from the Event its scrape can lie.
+func (e Event) skew() int64 {
+	if e.Begins {
+		return 0
+	}
+	return Skew(e.interval)
+}
 
 // findInterval returns the Event's gap, or the typical one near it if that is shorter. After missed scrapes, little but their
 // hole is near. So a stream's earlier gaps make up the number.
@@ -140,7 +165,7 @@ func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
 	}
 	for _, run := range c.Choose([][]Stream{around}, zeroFails)[0] {
 		if s := around[run.Stream]; run.Delay != 0 {
-			add(nearSample{Scrape{s.Replica, s.T[run.From] + run.Delay}, true, true, true})
+			add(nearSample{Scrape: Scrape{s.Replica, s.T[run.From] + run.Delay}, isMarker: true, shown: true, delayed: true})
 		}
 	}
 	for _, tr := range c.family[0] {
@@ -149,7 +174,7 @@ func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
 			add(nearSample{Scrape: Scrape{tr.Replica, t}, isMarker: tr.kinds[i] == marker, shown: tr.shown[i]})
 		}
 	}
-	slices.SortStableFunc(e.samples, func(a, b nearSample) int { return cmp.Compare(a.T, b.T) })
+	sortByTime(e.samples)
 	e.interval = e.findInterval(around)
 	e.findSightings()
 	e.takeover = e.findTakeover()
@@ -216,6 +241,7 @@ func (e *Event) digest() uint64 {
 	add := func(sc Scrape) { b = binary.AppendVarint(binary.AppendUvarint(b, uint64(sc.Replica)), sc.T) }
 	add(e.Scrape)
 	b = binary.AppendVarint(strconv.AppendBool(b, e.Begins), e.takeover)
+	b = binary.AppendVarint(b, e.skew())
 	for _, s := range e.sightings {
 		add(s.Scrape)
 		b = binary.AppendUvarint(b, uint64(len(s.had)))

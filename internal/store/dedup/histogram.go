@@ -147,10 +147,16 @@ func (c *Chooser) hasMoreBuckets(rank int, sc scrape, buckets []series) bool {
 		last := other.after(sc.t) - 1
 		exists := other.isValue(last, window) || (other.has(last, window) && own.isValue(i-1, window))
 		if !found && !more && exists {
-			more = own.hasMissed(i, other, window) && otherHas()
+			more = own.hasMissed(i, other, window) && otherHas() && !own.isMarkedBeside(i, sc.t, window)
 		}
 	}
 	return more
+}
+
+// isMarkedBeside reports whether a scrape at t, which the stream lacks just before sample i, has a stale marker within its Skew.
+func (tr *track) isMarkedBeside(i int, t int64, window span) bool {
+	near := window.within(spanAround(t, Skew(tr.interval(i-1, window))))
+	return tr.is(i-1, marker, near) || tr.is(i, marker, near)
 }
 
 // scrapedAt reports whether the stream succeeded at t, or within half an interval of it.

@@ -18,6 +18,8 @@ import (
 //     the series' last shown scrape lacked.
 //   - Never neither. A series that is handed over lasts until a successor is shown.
 //
+// A marker whose timestamp is off its scrape's (see Skew) belongs to the nearest in which its replica begins a series, and counts at that time.
+//
 // Kin bear on no value, so they change no function over a range.
 
 // KinLabels lists the labels that a series shares with its kin. Placement keeps kin on one shard, unless it divides a source by all labels.
@@ -46,25 +48,27 @@ type handover struct {
 
 // FindHandovers takes the Events of all of a kin in some range.
 func FindHandovers(events []Event) Handovers {
-	ending := map[Scrape]*handover{}
+	var begun Handovers
+	isKnown := map[Scrape]bool{}
+	for _, e := range events {
+		if e.Begins && !isKnown[e.Scrape] {
+			isKnown[e.Scrape] = true
+			begun = append(begun, &handover{Scrape: e.Scrape, first: math.MaxInt64, last: math.MinInt64})
+		}
+	}
+	slices.SortFunc(begun, func(a, b *handover) int { return cmp.Compare(a.T, b.T) })
+	ends := map[*handover]bool{}
 	for _, e := range events {
 		if !e.Begins {
-			ending[e.Scrape] = nil
+			ends[begun.of(e)] = true
 		}
 	}
-	var found Handovers
+	found := slices.Clone(slices.DeleteFunc(begun, func(h *handover) bool { return !ends[h] })) // Caches keep it.
 	for _, e := range events {
-		if h, ends := ending[e.Scrape]; e.Begins && ends && h == nil {
-			ending[e.Scrape] = &handover{Scrape: e.Scrape, first: math.MaxInt64, last: math.MinInt64}
-			found = append(found, ending[e.Scrape])
-		}
-	}
-	for _, e := range events {
-		if h := ending[e.Scrape]; h != nil {
+		if h := found.of(e); h != nil {
 			h.add(e)
 		}
 	}
-	slices.SortFunc(found, func(a, b *handover) int { return cmp.Compare(a.T, b.T) })
 	return found
 }
 
@@ -93,13 +97,16 @@ func (hs Handovers) within(times span) Handovers {
 // Include reports whether an Event is in one of the handovers.
 func (hs Handovers) Include(e Event) bool { return hs.of(e) != nil }
 
-func (hs Handovers) of(e Event) *handover {
-	for _, h := range hs.within(span{e.T, e.T}) {
-		if h.Scrape == e.Scrape {
-			return h
+func (hs Handovers) of(e Event) *handover { return hs.nearest(e.Scrape, e.skew()) }
+
+// nearest returns one of the same replica that is at most so far from a sample, or nil.
+func (hs Handovers) nearest(sc Scrape, skew int64) (found *handover) {
+	for _, h := range hs.within(spanAround(sc.T, skew)) {
+		if h.Replica == sc.Replica && (found == nil || h.T-sc.T < sc.T-found.T) {
+			found = h
 		}
 	}
-	return nil
+	return found
 }
 
 // A Fate is what kin do to a stale marker. Of two for one time, the later in this list holds.
@@ -123,13 +130,14 @@ type Marker struct {
 }
 
 // AppendMarkers appends those of a series around one of its Events, unless that is in no handover. They lie within e.Near of it.
-// hs must be complete that far.
+// hs must be from all Events within HandoverReach.
 func (hs Handovers) AppendMarkers(dst []Marker, e Event) []Marker {
 	own := hs.of(e)
 	if own == nil {
 		return dst
 	}
 	near := hs.within(spanAround(e.T, e.Near()))
+	e.samples = near.align(e)
 	takeover := own.first
 	early := e.tooEarlyFor(own)
 	var (
@@ -146,23 +154,45 @@ func (hs Handovers) AppendMarkers(dst []Marker, e Event) []Marker {
 	}
 	for _, s := range e.samples {
 		switch {
-		case s.isMarker && early.from <= s.T && s.T <= early.to: // Samples beyond the Event's reach may make Choose show any of them.
+		case s.isMarker && early.from <= s.T && min(s.T, s.stamped().T) <= early.to: // Samples beyond the Event's reach may make Choose show any of them.
 			endBefore(takeover)
-			dst = append(dst, Marker{s.Scrape, Hidden, !s.delayed}, Marker{Scrape: Scrape{T: takeover}, Fate: Added})
+			dst = append(dst, Marker{s.stamped(), Hidden, !s.delayed}, Marker{Scrape: Scrape{T: takeover}, Fate: Added})
 			isLive = false
 		case !s.shown:
 		case !s.isMarker:
 			endBefore(s.T)
 			last = s.Scrape
 			isLive = true
+		case s.skew != 0 && s.stamped() == e.Scrape:
+			endBefore(s.T)
+			dst = append(dst, Marker{e.Scrape, Hidden, true}, Marker{Scrape: Scrape{T: s.T}, Fate: Added})
+			isLive = false
 		default:
 			endBefore(s.T)
-			dst = append(dst, Marker{s.Scrape, Kept, !s.delayed})
+			dst = append(dst, Marker{s.stamped(), Kept, !s.delayed})
 			isLive = false
 		}
 	}
 	endBefore(math.MaxInt64)
 	return dst
+}
+
+// align returns an Event's samples, with each stale marker that is in a handover at that scrape's time.
+// One stays where it is if a value is shown there, since it would be lost.
+func (hs Handovers) align(e Event) []nearSample {
+	samples := slices.Clone(e.samples)
+	for i, s := range samples {
+		if !s.isMarker || s.delayed {
+			continue
+		}
+		h := hs.nearest(s.Scrape, Skew(e.interval))
+		takesPlace := func(v nearSample) bool { return v.shown && !v.isMarker && v.T == h.T }
+		if h != nil && !slices.ContainsFunc(e.samples, takesPlace) {
+			samples[i].T, samples[i].skew = h.T, s.T-h.T
+		}
+	}
+	sortByTime(samples)
+	return samples
 }
 
 // tooEarlyFor returns the times at which a marker would end the series before a successor is shown. If only some are shown at

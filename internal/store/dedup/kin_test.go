@@ -39,6 +39,24 @@ type changing struct {
 	every   int64
 	offsets []int64
 	seen    []string
+	skews   []int64 // by replica: how long after its scrape a stale marker is stamped. It may be nil.
+}
+
+func (w changing) markerTime(rank int, scraped int64) int64 {
+	if w.skews == nil {
+		return scraped
+	}
+	return scraped + w.skews[rank]
+}
+
+// skewed stamps the stale markers as vmagent does: up to a tenth of an interval off their scrapes, and mostly far less.
+func (w changing) skewed(seed uint64) changing {
+	r := rand.New(rand.NewPCG(seed, 12))
+	most := []int64{3, 50, w.every / 10}[r.IntN(3)]
+	for range w.seen {
+		w.skews = append(w.skews, r.Int64N(2*most+1)-most)
+	}
+	return w
 }
 
 // newChanging returns one with up to four changes. So many replicas have faults around them, but never all.
@@ -92,7 +110,7 @@ func (w changing) sentBy(now int64) [][]Stream {
 				continue
 			}
 			if had != version && had != '!' {
-				kin[had-'1'][rank].add(t, staleMarker)
+				kin[had-'1'][rank].add(w.markerTime(rank, t), staleMarker)
 			}
 			if version != '!' {
 				kin[version-'1'][rank].add(t, 1)
@@ -125,7 +143,7 @@ func (w changing) checkOneVersion(now int64) error {
 	for _, t := range slices.Sorted(maps.Keys(gained)) {
 		count += gained[t]
 		if count != 1 && w.every <= t && t <= now {
-			return fmt.Errorf("%d series at scrape %.2f: every %d, offsets %v, %q", count, float64(t)/float64(w.every), w.every, w.offsets, w.seen)
+			return fmt.Errorf("%d series at scrape %.2f: every %d, offsets %v, skews %v, %q", count, float64(t)/float64(w.every), w.every, w.offsets, w.skews, w.seen)
 		}
 	}
 	return nil

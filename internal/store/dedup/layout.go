@@ -46,7 +46,7 @@ func FollowTotal(runs []Run, bucket []Stream, totalRuns []Run, total []Stream, f
 	for _, one := range splitRuns(runs) {
 		t := one.timeIn(bucket)
 		_, isNear := changes.at(t)
-		_, hasTotal := slices.BinarySearch(total[one.Stream].T, t)
+		_, hasTotal := total[one.Stream].scrapeOf(bucket[one.Stream], one.From)
 		if isJudged := one.Delay != 0 || (hasTotal && bucket[one.Stream].Role == Sent); !isNear || !isJudged {
 			picked = append(picked, one)
 		}
@@ -84,13 +84,19 @@ func layoutChanges(bucket, total []Stream) (changes layoutChangeList) {
 			for next < len(own.T) && own.T[next] < t {
 				next++
 			}
-			isSent := next < len(own.T) && own.T[next] == t
-			has := isSent && !value.IsStaleNaN(own.V[next])
+			has := next < len(own.T) && own.T[next] == t && !value.IsStaleNaN(own.V[next])
+			isSent := func(k int) bool {
+				at, ok := all.scrapeOf(own, k)
+				return ok && at == i
+			}
 			bothSucceeded := i > 0 && !value.IsStaleNaN(all.V[i-1]) && !value.IsStaleNaN(all.V[i])
-			if bothSucceeded && isSent && has != had && t-all.T[i-1] <= sampleReach {
+			if bothSucceeded && has != had && t-all.T[i-1] <= sampleReach && (isSent(next) || isSent(next-1)) {
 				change := layoutChange{aroundChange(total, t, layoutSamples), all.T[i-1]}
 				if has {
 					change = layoutChange{aroundChange(total, t, Settled), math.MaxInt64}
+				}
+				if !isSent(next) { // The marker is early, and none may be shown over LongestDelay after it.
+					change.to = min(change.to, own.T[next-1]+LongestDelay)
 				}
 				changes = append(changes, change)
 			}
@@ -102,6 +108,25 @@ func layoutChanges(bucket, total []Stream) (changes layoutChangeList) {
 		changes[i].to = max(changes[i].to, changes[i-1].to)
 	}
 	return changes
+}
+
+// scrapeOf returns which of the stream's samples is of the same scrape as sample k of another bucket.
+func (s Stream) scrapeOf(bucket Stream, k int) (i int, ok bool) {
+	if k < 0 || k >= len(bucket.T) {
+		return 0, false
+	}
+	t := bucket.T[k]
+	i, ok = slices.BinarySearch(s.T, t)
+	if ok || !value.IsStaleNaN(bucket.V[k]) {
+		return i, ok
+	}
+	if i == len(s.T) || (i > 0 && t-s.T[i-1] <= s.T[i]-t) {
+		i--
+	}
+	if i < 1 || s.T[i]-s.T[i-1] > sampleReach {
+		return 0, false
+	}
+	return i, max(t-s.T[i], s.T[i]-t) <= Skew(s.T[i]-s.T[i-1])
 }
 
 func aroundChange(total []Stream, t int64, after int) span {

@@ -34,7 +34,7 @@ func (w changing) bucketsBy(now int64, layouts map[rune]string) [][]Stream {
 				if has {
 					family[i][rank].add(t, float64(t))
 				} else if had {
-					family[i][rank].add(t, staleMarker)
+					family[i][rank].add(w.markerTime(rank, t), staleMarker)
 				}
 				had = has
 			}
@@ -74,7 +74,7 @@ func (w changing) checkOneLayout(now int64, layouts map[rune]string) error {
 			want[bucket] = last
 		}
 		if !maps.Equal(live, want) && w.every <= t && t <= now {
-			return fmt.Errorf("buckets at scrape %.2f are %v: to %s, every %d, offsets %v, %q", float64(t)/float64(w.every), live, layouts['2'], w.every, w.offsets, w.seen)
+			return fmt.Errorf("buckets at scrape %.2f are %v: to %s, every %d, offsets %v, skews %v, %q", float64(t)/float64(w.every), live, layouts['2'], w.every, w.offsets, w.skews, w.seen)
 		}
 	}
 	return nil
