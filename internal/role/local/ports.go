@@ -20,13 +20,16 @@ type Ports struct {
 func (p *Ports) Pick(first, count, n int) (string, error) {
 	for range count {
 		port := first + rand.IntN(count-n+1)
+		var run Ports
 		free := 0
-		for free < n && p.Claim(loopback(port+free)) {
+		for free < n && run.Claim(loopback(port+free)) {
 			free++
 		}
 		if free == n {
+			p.hold(run.held...)
 			return loopback(port), nil
 		}
+		run.Release()
 	}
 	return "", fmt.Errorf("no free port from %d to %d", first, first+count-1)
 }
@@ -48,10 +51,10 @@ func (p *Ports) Claim(address string) bool {
 	return true
 }
 
-func (p *Ports) hold(c io.Closer) {
+func (p *Ports) hold(c ...io.Closer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.held = append(p.held, c)
+	p.held = append(p.held, c...)
 }
 
 // Release gives up every address.
