@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -24,30 +23,28 @@ import (
 // breakpoints is a cluster whose nodes pause themselves at a chosen moment of a move.
 type breakpoints struct {
 	*rig.Cluster
-	dir   string
-	taken *atomic.Int64 // requests for a move
+	dir string
 }
 
 func startWithBreakpoints(t *testing.T, o rig.Options) breakpoints {
 	dir := t.TempDir()
 	o.Flags = map[string][]string{"node": {"--test-breakpoints", dir, "--test-checkpoint-every", "3s"}}
-	return breakpoints{rig.Start(t, o), dir, new(atomic.Int64)}
+	return breakpoints{rig.Start(t, o), dir}
 }
 
-// moveUntil begins moves until a node has reached a moment, and returns that node. A move can be cancelled before then, since
-// the fault before may still be having effects.
+// moveUntil begins moves until a node has paused at a moment of a new one, and returns that node. A move can be cancelled before
+// then, since the fault before may still be having effects.
 func (b breakpoints) moveUntil(moment string, shards int) (paused *fleet.Process) {
 	b.T.Helper()
-	require.NoError(b.T, os.WriteFile(filepath.Join(b.dir, moment), nil, 0o600))
+	past := rig.File(b.T, moment, strconv.FormatUint(gridOf(b.Cluster, moving).Generation, 10))
+	require.NoError(b.T, os.Rename(past, filepath.Join(b.dir, moment)))
 	ctx, stop := context.WithCancel(b.T.Context())
 	var asking sync.WaitGroup
 	b.T.Cleanup(asking.Wait)
 	defer stop()
 	asking.Go(func() {
 		for pulse.Sleep(ctx, 200*time.Millisecond) {
-			if b.Post("/api/v1/admin/widen", url.Values{"metric": {moving}, "shards": {strconv.Itoa(shards)}}).Code/100 == 2 {
-				b.taken.Add(1)
-			}
+			b.Post("/api/v1/admin/widen", url.Values{"metric": {moving}, "shards": {strconv.Itoa(shards)}})
 		}
 	})
 	rig.Until(b.T, "a node reaches "+moment, func() bool {
@@ -56,6 +53,11 @@ func (b breakpoints) moveUntil(moment string, shards int) (paused *fleet.Process
 			paused = b.Nodes[i]
 		}
 		return i >= 0
+	})
+	rig.Until(b.T, paused.ID+" has paused", func() bool { // An earlier SIGCONT would be lost.
+		var status syscall.WaitStatus
+		pid, _ := syscall.Wait4(paused.PID(), &status, syscall.WUNTRACED|syscall.WNOHANG, nil)
+		return pid > 0
 	})
 	return paused
 }
@@ -95,8 +97,7 @@ func TestAMoveSurvivesAFaultAtEveryStep(t *testing.T) {
 func testFaults(t *testing.T, moments []string, isDecided, kills bool) {
 	b := startWithBreakpoints(t, rig.Options{Nodes: 4, Gateways: 2, Shards: 8, Spread: 2})
 	l := startLoad(b.Cluster, true)
-	for len(moments) > 0 {
-		moment, taken := moments[0], b.taken.Load()
+	for _, moment := range moments {
 		before := gridOf(b.Cluster, moving).Generation
 		victim := b.moveUntil(moment, 4)
 		t.Logf("%s: %s has reached %s", time.Now().Format(time.StampMilli), victim.ID, moment)
@@ -112,10 +113,6 @@ func testFaults(t *testing.T, moments []string, isDecided, kills bool) {
 		b.AwaitWhole()
 		b.awaitEnd()
 		l.requireProgress()
-		if b.taken.Load() == taken { // No move began: a node repeated a step of the one before.
-			continue
-		}
-		moments = moments[1:]
 		if isDecided {
 			require.Greater(t, gridOf(b.Cluster, moving).Generation, before, "a move that is decided switches")
 		}

@@ -77,7 +77,8 @@ type Config struct {
 	// SavedCopies returns what the bucket has of a metric from before a grid, newest first. It too needs a map that names one.
 	SavedCopies func(context.Context, *cluster.Map, *cluster.Grid) ([]SavedCopy, error)
 	// Breakpoint, for tests, is called at moments of a move such as "sending-freeze" and "committed-last-load".
-	Breakpoint func(moment string)
+	// generation is the one that the move leads to, or 0 if the moment has no step.
+	Breakpoint func(moment string, generation uint64)
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -329,13 +329,13 @@ func (h *Host) Moves() (grids []*widen.Grid, moves []*widen.Move) {
 
 // reach calls Config.Breakpoint. step may be zero.
 func (h *Host) reach(event string, step widen.Entry) {
-	switch {
+	switch generation := step.Version.Generation; {
 	case h.cfg.Breakpoint == nil:
 	case step.Step == 0:
-		h.cfg.Breakpoint(event)
+		h.cfg.Breakpoint(event, generation)
 	case step.To.Final:
-		h.cfg.Breakpoint(event + "-last-load")
+		h.cfg.Breakpoint(event+"-last-load", generation)
 	default:
-		h.cfg.Breakpoint(event + "-" + step.Step.String())
+		h.cfg.Breakpoint(event+"-"+step.Step.String(), generation)
 	}
 }

@@ -114,7 +114,7 @@ func TestCallsThatKeepFailingEndAMoveOnlyBeforeItsSwitch(t *testing.T) {
 func TestAPanicInACopyFailsOnlyTheCopy(t *testing.T) {
 	var isMended atomic.Bool
 	r := newRig(t, 1, 2, func(cfg *Config) {
-		cfg.Breakpoint = func(event string) {
+		cfg.Breakpoint = func(event string, _ uint64) {
 			if event == "sending-load" && !isMended.Load() {
 				panic("a bug")
 			}
@@ -137,7 +137,7 @@ func TestAMoveSwitchesOnlyIfItsCopyHasEverySample(t *testing.T) {
 	for _, skips := range []bool{false, true} {
 		copying, resume := make(chan struct{}, 1), make(chan struct{})
 		r := newRig(t, 1, 2, func(cfg *Config) {
-			cfg.Breakpoint = func(event string) {
+			cfg.Breakpoint = func(event string, _ uint64) {
 				if event == "sending-load" {
 					pulse.Wake(copying)
 					<-resume
