@@ -27,6 +27,22 @@ func (g *gate) set(filter func(http.ResponseWriter, *http.Request) bool) { g.fil
 
 func (g *gate) open() { g.filter.Store(nil) }
 
+// trackRequests returns a function that opens the gate, and waits until the server has answered every request so far, even
+// of a client that is gone. The server takes a second for each rival write of a key, and then carries it out all the same.
+func (g *gate) trackRequests(t testing.TB) (settle func()) {
+	var pending atomic.Int32
+	g.set(func(w http.ResponseWriter, r *http.Request) bool {
+		pending.Add(1)
+		defer pending.Add(-1)
+		g.proxy.ServeHTTP(w, r.WithContext(t.Context()))
+		return true
+	})
+	return func() {
+		g.open()
+		rig.Until(t, "the server has answered", func() bool { return pending.Load() == 0 })
+	}
+}
+
 func startGate(t testing.TB) *gate {
 	s3 := objecttest.StartS3(t, rig.Ports())
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s3.HTTP})

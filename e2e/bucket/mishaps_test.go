@@ -19,6 +19,7 @@ import (
 func TestACrashJustAfterATakeoverLeavesTheBackupWhole(t *testing.T) {
 	rig.Parallel(t)
 	g := startGate(t)
+	settle := g.trackRequests(t)
 	options := rig.Options{Shards: 4, Spread: 4, Flags: saving(g.url("p"), quick...)}
 	old := rig.Start(t, options)
 	end := rig.Now(minute)
@@ -27,6 +28,7 @@ func TestACrashJustAfterATakeoverLeavesTheBackupWhole(t *testing.T) {
 	destroy(old)
 
 	c := rig.Start(t, options)
+	settle() // A beat of the old cluster that lands during the takeover would refuse it.
 	var fenced atomic.Int32
 	g.set(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Method != http.MethodPut || !strings.Contains(r.URL.Path, "/manifests/") {
@@ -37,8 +39,12 @@ func TestACrashJustAfterATakeoverLeavesTheBackupWhole(t *testing.T) {
 		<-r.Context().Done()
 		return true
 	})
-	go c.Post("/api/v1/admin/bucket/restore", url.Values{"url": {g.url("p")}})
-	rig.Until(t, "every chain is taken over", func() bool { return fenced.Load() == 4 })
+	ended := make(chan rig.Reply, 1)
+	go func() { ended <- c.Post("/api/v1/admin/bucket/restore", url.Values{"url": {g.url("p")}}) }()
+	rig.Until(t, "every chain is taken over", func() bool { return fenced.Load() == 4 || len(ended) > 0 })
+	if len(ended) > 0 {
+		require.FailNow(t, "the request has ended before the takeover", (<-ended).Body)
+	}
 	c.Close()
 	g.open()
 	c.Restart(c.All()...)
