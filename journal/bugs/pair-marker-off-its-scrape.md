@@ -28,7 +28,7 @@ No stored sample changes. `dedup.Version` is 17, so turns and saved summaries ar
 | one change and faults, with replicas that scrape within 7 ms of each other | 3,637 | 7 |
 
 A world counts if it is wrong for even a millisecond, as between a marker and its scrape. Real vmagent pairs wrote to the old build and the new at once.
-The two changes and three histograms that only the old build had wrong were wrong for up to 5 s.
+In two runs with kills and lost targets, the old build had three changes and two histograms wrong, for up to 14 s, and the new one none. Each of those changes had a marker 1 ms late.
 
 **Failed attempts.**
 
