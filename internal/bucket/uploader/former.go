@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,18 +20,18 @@ import (
 // formerTimeout keeps a former bucket that hangs from passing for an outage of the present one.
 const formerTimeout = 5 * time.Second
 
-// ownObjects is the store.Objects of the cluster's present bucket and its former ones.
+// ownObjects is the store.Objects of all the buckets that the cluster has had.
 type ownObjects struct {
-	u       *Uploader
-	present *place
+	u     *Uploader
+	first *place
 }
 
 func (b ownObjects) Open(ctx context.Context, id cluster.ShardID, o store.Object, offset, length int64) (io.ReadCloser, error) {
-	r, err := b.present.Open(ctx, id, o, offset, length)
+	r, err := b.first.Open(ctx, id, o, offset, length)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return r, err
 	}
-	if p := b.u.listFormer(ctx, id)[o.Name()]; p != nil {
+	if p := b.u.listOthers(ctx, id, b.first)[o.Name()]; p != nil {
 		if r, failed := p.Open(ctx, id, o, offset, length); failed == nil {
 			return r, nil
 		}
@@ -42,13 +43,17 @@ func (b ownObjects) Open(ctx context.Context, id cluster.ShardID, o store.Object
 }
 
 // ForgetKeys implements store.KeyCache.
-func (b ownObjects) ForgetKeys(id cluster.ShardID) { b.present.learn(id, nil) }
+func (b ownObjects) ForgetKeys(id cluster.ShardID) { b.first.learn(id, nil) }
 
-// listFormer returns which former bucket has each object of a shard. One that fails is passed over, since it may be gone for good.
-func (u *Uploader) listFormer(ctx context.Context, id cluster.ShardID) map[string]*place {
+// listOthers returns which of the cluster's buckets, apart from some, has each object of a shard. One that fails is passed over,
+// since it may be gone for good.
+func (u *Uploader) listOthers(ctx context.Context, id cluster.ShardID, apart ...*place) map[string]*place {
 	ctx, cancel := context.WithTimeout(ctx, formerTimeout)
 	defer cancel()
-	urls := u.cfg.Control.Map().FormerBuckets
+	m := u.cfg.Control.Map()
+	urls := slices.DeleteFunc(append(slices.Clone(m.FormerBuckets), m.Bucket.URL), func(url string) bool {
+		return slices.Contains(apart, u.placeAt(url))
+	})
 	listings := make([]map[string]chain.Ref, len(urls))
 	var listing sync.WaitGroup
 	for i, url := range urls {
@@ -63,6 +68,37 @@ func (u *Uploader) listFormer(ctx context.Context, id cluster.ShardID) map[strin
 		}
 	}
 	return places
+}
+
+// spareObjects reads the objects that were found damaged from another bucket.
+type spareObjects struct {
+	ownObjects
+	tried map[string][]*place // by name; the last is the one to read
+}
+
+func (s spareObjects) Open(ctx context.Context, id cluster.ShardID, o store.Object, offset, length int64) (io.ReadCloser, error) {
+	if tried := s.tried[o.Name()]; tried != nil {
+		return tried[len(tried)-1].Open(ctx, id, o, offset, length)
+	}
+	return s.ownObjects.Open(ctx, id, o, offset, length)
+}
+
+// loadFromAny loads a shard after a loss. An object counts as missing or damaged only if no bucket has a sound copy.
+func (u *Uploader) loadFromAny(ctx context.Context, first *place, id cluster.ShardID, load func(store.Objects) error) error {
+	objects := spareObjects{ownObjects{u, first}, map[string][]*place{}}
+	for {
+		err := load(objects)
+		bad, ok := errors.AsType[*store.ObjectError](err)
+		if !ok || !bad.Lasting() {
+			return err
+		}
+		name := bad.Object.Name()
+		spare := u.listOthers(ctx, id, append([]*place{first}, objects.tried[name]...)...)[name]
+		if spare == nil {
+			return err
+		}
+		objects.tried[name] = append(objects.tried[name], spare)
+	}
 }
 
 // content returns an object's bytes. The download begins at the first read, and ends with ctx.

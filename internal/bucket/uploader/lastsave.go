@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
@@ -18,19 +20,30 @@ type lastSave struct {
 	place   *place
 	head    *chain.Manifest // nil if this cluster has saved none
 	damaged uint64          // the number of a later manifest in that place, or 0
-	unread  error           // of a former bucket
+	unread  error           // what cannot be read in the other buckets
 }
 
 // lastSave fails only with the present bucket, since a former one may be gone for good.
 func (u *Uploader) lastSave(ctx context.Context, m *cluster.Map, id cluster.ShardID) (lastSave, error) {
-	present, err := u.ownPlace(ctx, m)
+	saves, err := u.lastSaves(ctx, m, id)
 	if err != nil {
 		return lastSave{}, err
 	}
+	return saves[0], nil
+}
+
+// lastSaves returns that of each bucket that can be read, the latest first. That one says what cannot be read in all the others.
+func (u *Uploader) lastSaves(ctx context.Context, m *cluster.Map, id cluster.ShardID) ([]lastSave, error) {
+	present, err := u.ownPlace(ctx, m)
+	if err != nil {
+		return nil, err
+	}
 	last, err := present.lastSave(ctx, m, id)
 	if err != nil {
-		return last, err
+		return nil, err
 	}
+	saves := []lastSave{last}
+	var unread []string
 	for _, url := range m.FormerBuckets {
 		brief, cancel := context.WithTimeout(ctx, formerTimeout)
 		former, err := u.placeAt(url).lastSave(brief, m, id)
@@ -38,16 +51,35 @@ func (u *Uploader) lastSave(ctx context.Context, m *cluster.Map, id cluster.Shar
 		if errors.Is(err, errEmptyBucket) {
 			err = errors.New("it is empty, as when its file system is not mounted")
 		}
-		switch {
-		case former.head != nil && (last.head == nil || former.head.Position.Compare(last.head.Position) > 0) && last.damaged == 0:
-			last = former
-		case err != nil:
-			last.unread = fmt.Errorf("the former bucket %s cannot be read: %w", url, err)
-		case former.damaged > 0:
-			last.unread = fmt.Errorf("%s in the former bucket %s is damaged", chain.ManifestKey(id, former.damaged), url)
+		if err != nil {
+			unread = append(unread, fmt.Sprintf("the former bucket %s cannot be read: %v", url, err))
+			continue
+		}
+		saves = append(saves, former)
+	}
+	slices.SortStableFunc(saves, func(a, b lastSave) int { return b.compare(a) })
+	for _, s := range saves[1:] {
+		if s.damaged > 0 {
+			unread = append(unread, fmt.Sprintf("%s in the bucket %s is damaged", chain.ManifestKey(id, s.damaged), s.place.url))
 		}
 	}
-	return last, ctx.Err()
+	if len(unread) > 0 {
+		saves[0].unread = errors.New(strings.Join(unread, ", and "))
+	}
+	return saves, ctx.Err()
+}
+
+// compare orders saves by position. None comes before any.
+func (s lastSave) compare(other lastSave) int {
+	switch {
+	case s.head != nil && other.head != nil:
+		return s.head.Position.Compare(other.head.Position)
+	case s.head != nil:
+		return +1
+	case other.head != nil:
+		return -1
+	}
+	return 0
 }
 
 func (p *place) lastSave(ctx context.Context, m *cluster.Map, id cluster.ShardID) (lastSave, error) {
@@ -74,6 +106,9 @@ func (s lastSave) doubt(ctx context.Context, m *cluster.Map, id cluster.ShardID)
 	case s.damaged > 0:
 		failure := &controlapi.LoadFailure{Shard: id, Text: chain.ManifestKey(id, s.damaged) + " is damaged", Damaged: true}
 		offerEarlierSave(ctx, s.place, &chain.Manifest{Shard: id, Number: s.damaged}, m, failure)
+		if s.unread != nil {
+			failure.Text += ", and " + s.unread.Error()
+		}
 		return failure
 	case s.unread != nil:
 		remedy := new(cluster.Seed)
@@ -85,21 +120,26 @@ func (s lastSave) doubt(ctx context.Context, m *cluster.Map, id cluster.ShardID)
 	return nil
 }
 
+var errSaveUnseen = errors.New("the former bucket that has the shard's last save cannot be read")
+
 // instead returns the manifest that an operator has settled for, or nil. Replicas must not differ, so it fails on a node that cannot
 // see the bucket which that is in.
 func (s lastSave) instead(ctx context.Context, fallback *cluster.Seed) (*chain.Manifest, error) {
 	if fallback.Manifest == 0 {
 		return nil, nil
 	}
-	if s.head == nil {
-		return nil, s.unread
+	if s.head == nil && s.unread == nil {
+		return nil, nil
 	}
-	if len(fallback.Skipped) == 0 && fallback.At != (cluster.Position{}) { // Only a former bucket was given up, and it may be back.
+	if s.head == nil || s.head.Position.Compare(fallback.At) < 0 {
+		return nil, errSaveUnseen
+	}
+	if len(fallback.Skipped) == 0 && fallback.At != (cluster.Position{}) { // Only another bucket was given up, and it may be back.
 		return s.head, nil
 	}
 	manifest, err := chain.New(s.place, s.head.Shard).Read(ctx, fallback.Manifest)
 	if err == nil && len(fallback.Skipped) > 0 && manifest.Position != fallback.At {
-		return nil, errors.New("the former bucket that has the shard's last save cannot be read")
+		return nil, errSaveUnseen
 	}
 	return manifest, err
 }

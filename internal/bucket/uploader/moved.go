@@ -54,9 +54,13 @@ var errOnlyInBucket = errors.New("to go on would lose its history; restore the b
 
 // requireMovedMetrics fails if the shard would go on without gathering a metric that has moved to it.
 func (u *Uploader) requireMovedMetrics(ctx context.Context, p *place, head *chain.Manifest, req host.Seeding) error {
-	saved, err := p.savedGrids(ctx, req.Map)
-	if err != nil {
-		return err
+	var saved []*cluster.Grid
+	for _, in := range slices.Compact([]*place{p, u.placeAt(req.Map.Bucket.URL)}) { // Other shards' saves may be in the present one.
+		grids, err := in.savedGrids(ctx, req.Map)
+		if err != nil {
+			return err
+		}
+		saved = append(saved, grids...)
 	}
 	for _, g := range req.Map.Directory().Learn(saved).Grids() {
 		switch {
@@ -136,19 +140,15 @@ func (u *Uploader) SavedCopies(ctx context.Context, m *cluster.Map, g *cluster.G
 	return copies, nil
 }
 
-// savedCopies returns a shard's last manifest under each earlier placement of a metric, back to where a cut could go.
+// savedCopies returns a shard's last manifest under each earlier placement of a metric.
 func (u *Uploader) savedCopies(ctx context.Context, m *cluster.Map, id cluster.ShardID, g *cluster.Grid) (copies []host.SavedCopy, _ error) {
-	last, err := u.lastSave(ctx, m, id)
-	if err != nil || last.head == nil {
-		return nil, cmp.Or(err, last.unread)
+	saves, err := u.savesSinceSettled(ctx, m, id)
+	if err != nil {
+		return nil, err
 	}
-	p, head := last.place, last.head
 	before := g.Version.Generation
-	for number := head.Number; number >= max(head.Settled.Number, 1); number-- {
-		manifest, err := chain.New(p, id).Read(ctx, number)
-		if err != nil {
-			return nil, err
-		}
+	for _, save := range saves {
+		manifest := save.head
 		then := cluster.NewDirectory(m.Layout).Learn(manifest.Grids)
 		var generation uint64
 		if own := then.GridOf(g.Metric); own != nil {
@@ -162,8 +162,39 @@ func (u *Uploader) savedCopies(ctx context.Context, m *cluster.Map, id cluster.S
 		if err != nil {
 			return nil, fmt.Errorf("the manifest of shard %d: %w", id, err)
 		}
-		copies = append(copies, host.SavedCopy{Shard: id, Generation: generation, Inventory: inv, Objects: p})
+		copies = append(copies, host.SavedCopy{Shard: id, Generation: generation, Inventory: inv, Objects: ownObjects{u, save.place}})
 		before = generation
 	}
 	return copies, nil
+}
+
+// savesSinceSettled returns a shard's saves in all buckets, the latest first, back to where a cut could go.
+func (u *Uploader) savesSinceSettled(ctx context.Context, m *cluster.Map, id cluster.ShardID) (saves []lastSave, _ error) {
+	heads, err := u.lastSaves(ctx, m, id)
+	if err != nil {
+		return nil, err
+	}
+	var settled lastSave
+	for _, last := range heads {
+		if last.compare(settled) <= 0 {
+			break
+		}
+		for number := last.head.Number; number >= max(last.head.Settled.Number, 1); number-- {
+			manifest, err := chain.New(last.place, id).Read(ctx, number)
+			if err != nil {
+				return nil, err
+			}
+			save := lastSave{place: last.place, head: manifest}
+			saves = append(saves, save)
+			if number == last.head.Settled.Number && save.compare(settled) > 0 {
+				settled = save
+			}
+		}
+	}
+	if settled.head == nil && heads[0].unread != nil {
+		return nil, heads[0].unread
+	}
+	saves = slices.DeleteFunc(saves, func(s lastSave) bool { return s.compare(settled) < 0 && s.place != settled.place })
+	slices.SortStableFunc(saves, func(a, b lastSave) int { return b.compare(a) })
+	return saves, nil
 }

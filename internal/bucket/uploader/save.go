@@ -215,7 +215,7 @@ func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
 		objects[o.Name()] = o
 		d.Objects = append(d.Objects, chain.Ref{Name: o.Name(), Size: o.Size})
 	}
-	former := sync.OnceValue(func() map[string]*place { return j.u.listFormer(ctx, j.shard.id) })
+	former := sync.OnceValue(func() map[string]*place { return j.u.listOthers(ctx, j.shard.id, j.place) })
 	// The former copy of a lost object may be damaged too, which would fail every save. So it is read through first.
 	isSound := map[string]func() bool{}
 	for _, ref := range d.Lost {

@@ -75,6 +75,9 @@ func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.Lo
 	var skipped []string
 	if fallback := req.Map.Shards[req.Shard].View.Fallback; fallback != nil {
 		head, err = last.instead(ctx, fallback)
+		if errors.Is(err, errSaveUnseen) && last.unread != nil { // The operator can give that one up too.
+			return last.doubt(ctx, req.Map, req.Shard)
+		}
 		skipped = fallback.Skipped
 	} else if failure := last.doubt(ctx, req.Map, req.Shard); failure != nil {
 		return failure
@@ -167,16 +170,20 @@ func (u *Uploader) loadManifest(ctx context.Context, p *place, manifest *chain.M
 		}
 	}
 	refs := p.learn(req.Shard, manifest.Objects)
-	switch {
-	case allLocal:
-	case req.Seed != nil:
-		err = requireStored(ctx, p, req.Shard, inv.Remote())
-	case req.Map.Level() >= level.Mended: // An object is given up only once every member has missed it.
-		former := u.listFormer(ctx, req.Shard)
-		err = requireStored(ctx, p, req.Shard, slices.DeleteFunc(inv.Remote(), func(o store.Object) bool { return former[o.Name()] != nil }))
-	}
-	if err == nil {
-		err = req.Load(inv, countedObjects{p, req.Progress}, allLocal)
+	loadFrom := func(objects store.Objects) error { return req.Load(inv, countedObjects{objects, req.Progress}, allLocal) }
+	if req.Seed == nil && req.Map.Level() >= level.Mended { // An object is given up only once every member has missed it.
+		others := u.listOthers(ctx, req.Shard, p)
+		err = requireStored(ctx, p, req.Shard, slices.DeleteFunc(inv.Remote(), func(o store.Object) bool { return others[o.Name()] != nil }))
+		if err == nil {
+			err = u.loadFromAny(ctx, p, req.Shard, loadFrom)
+		}
+	} else {
+		if req.Seed != nil && !allLocal {
+			err = requireStored(ctx, p, req.Shard, inv.Remote())
+		}
+		if err == nil {
+			err = loadFrom(p)
+		}
 	}
 	if err == nil {
 		return nil
