@@ -22,31 +22,33 @@ type logged struct{ histogram, marker int64 }
 
 // in returns those that are in the log's next record.
 func (o *overtaken) in(data []byte) (found []record.RefFloatHistogramSample, _ error) {
-	switch o.decoder.Type(data) {
-	case record.Samples, record.SamplesV2:
-		floats, err := o.decoder.Samples(data, nil)
-		for _, s := range floats {
-			o.noteFloat(s)
-		}
-		return nil, err
-	case record.HistogramSamples, record.CustomBucketsHistogramSamples, record.HistogramSamplesV2:
-		all, err := o.decoder.HistogramSamples(data, nil)
-		for _, s := range all {
-			if o.noteHistogram(s.Ref, s.T) {
-				found = append(found, record.RefFloatHistogramSample{Ref: s.Ref, T: s.T, FH: s.H.ToFloat(nil)})
-			}
-		}
-		return found, err
-	case record.FloatHistogramSamples, record.CustomBucketsFloatHistogramSamples, record.FloatHistogramSamplesV2:
-		all, err := o.decoder.FloatHistogramSamples(data, nil)
-		for _, s := range all {
-			if o.noteHistogram(s.Ref, s.T) {
-				found = append(found, s)
-			}
-		}
-		return found, err
+	floats, histograms, err := samplesIn(&o.decoder, data)
+	for _, s := range floats {
+		o.noteFloat(s)
 	}
-	return nil, nil
+	for _, s := range histograms {
+		if o.noteHistogram(s.Ref, s.T) {
+			found = append(found, s)
+		}
+	}
+	return found, err
+}
+
+// samplesIn decodes a record of a log, if it has samples.
+func samplesIn(decoder *record.Decoder, data []byte) (floats []record.RefSample, histograms []record.RefFloatHistogramSample, err error) {
+	switch decoder.Type(data) {
+	case record.Samples, record.SamplesV2:
+		floats, err = decoder.Samples(data, nil)
+	case record.HistogramSamples, record.CustomBucketsHistogramSamples, record.HistogramSamplesV2:
+		var whole []record.RefHistogramSample
+		whole, err = decoder.HistogramSamples(data, nil)
+		for _, s := range whole {
+			histograms = append(histograms, record.RefFloatHistogramSample{Ref: s.Ref, T: s.T, FH: s.H.ToFloat(nil)})
+		}
+	case record.FloatHistogramSamples, record.CustomBucketsFloatHistogramSamples, record.FloatHistogramSamplesV2:
+		histograms, err = decoder.FloatHistogramSamples(data, nil)
+	}
+	return floats, histograms, err
 }
 
 func (o *overtaken) noteFloat(s record.RefSample) {

@@ -162,13 +162,11 @@ func checkRecord(data []byte) error {
 }
 
 // logBlocks has Prometheus' library turn the logs in scratch into blocks. Tombstones, and samples that arrived in order, are
-// left out as far as the folder's own blocks reach.
+// left out before the headStart.
 func logBlocks(ctx context.Context, scratch string, own []Block, renamed renaming) ([]Block, error) {
-	since := int64(math.MinInt64)
-	for _, b := range own {
-		if c := b.Compaction; !c.FromOutOfOrder() && !c.FromStaleSeries() && !c.FromSelectedSeries() {
-			since = max(since, b.MaxTime)
-		}
+	since, err := headStart(filepath.Join(scratch, "wal"), own)
+	if err != nil {
+		return nil, err
 	}
 	head, err := replayLogs(scratch, since, renamed)
 	if err != nil {

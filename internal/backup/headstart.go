@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"log/slog"
+	"math"
+	"os"
+
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/record"
+)
+
+// headStart returns where Prometheus last cut a block off its head. The log's samples before that are in blocks, or were deleted there.
+//
+// A merged block can end later, since it may have taken in a block of late samples, and does not say so. But a head is cut only
+// where it reaches half a block further, so an end that the log does not pass by so much is no cut.
+func headStart(wal string, own []Block) (int64, error) {
+	start := int64(math.MinInt64)
+	newest, err := newestLogged(wal)
+	for _, b := range own {
+		c, end := b.Compaction, b.MaxTime
+		if c.FromOutOfOrder() || c.FromStaleSeries() || c.FromSelectedSeries() {
+			continue
+		}
+		if len(c.Parents) > 1 && newest != math.MinInt64 {
+			last := c.Parents[len(c.Parents)-1]
+			length := min(last.MaxTime-last.MinTime, tsdb.DefaultBlockDuration)
+			for length > 0 && end > b.MinTime && newest < end+length/2 {
+				end -= length
+			}
+		}
+		start = max(start, end)
+	}
+	return start, err
+}
+
+// newestLogged returns the time of a log's newest sample, or math.MinInt64.
+func newestLogged(wal string) (int64, error) {
+	newest := int64(math.MinInt64)
+	if err := os.MkdirAll(wal, 0o700); err != nil { // A folder may have only the log of late samples.
+		return newest, err
+	}
+	decoder := record.NewDecoder(nil, slog.New(slog.DiscardHandler))
+	_, err := eachReplayed(wal, -1, func(data []byte) error {
+		floats, histograms, err := samplesIn(&decoder, data)
+		for _, s := range floats {
+			newest = max(newest, s.T)
+		}
+		for _, s := range histograms {
+			newest = max(newest, s.T)
+		}
+		return err
+	})
+	return newest, err
+}

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/stretchr/testify/require"
+)
+
+func TestALogIsReadUnderABlockThatLateSamplesHaveStretched(t *testing.T) {
+	const minute = 60_000
+	options := tsdb.DefaultOptions()
+	options.MaxBlockDuration, options.OutOfOrderTimeWindow = 18*60*minute, 60*minute
+	db, err := tsdb.Open(t.TempDir(), nil, nil, options, nil)
+	require.NoError(t, err)
+	defer db.Close()
+	db.DisableCompactions()
+	put := func(from, to int64) {
+		app := db.Appender(t.Context())
+		for at := from; at < to; at += minute {
+			_, err := app.Append(0, labels.FromStrings("__name__", "m"), at, 1)
+			require.NoError(t, err)
+		}
+		require.NoError(t, app.Commit())
+	}
+	all := labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")
+	put(0, 290*minute)
+	require.NoError(t, db.Compact(t.Context()))
+	put(280*minute+1, 285*minute)
+	put(370*minute, 375*minute)
+	put(365*minute, 370*minute)
+	require.NoError(t, db.Compact(t.Context()))
+	require.EqualValues(t, 360*minute, db.Blocks()[0].MaxTime())
+	require.EqualValues(t, 240*minute, db.Head().MinTime())
+	require.NoError(t, db.Delete(t.Context(), 230*minute, 250*minute, all))
+
+	addTimes := func(times map[int64]bool, q storage.Querier) {
+		defer q.Close()
+		for set := q.Select(t.Context(), false, nil, all); set.Next(); {
+			for it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone; {
+				times[it.AtT()] = true
+			}
+		}
+	}
+	shown, imported := map[int64]bool{}, map[int64]bool{}
+	q, err := db.Querier(0, math.MaxInt64)
+	require.NoError(t, err)
+	addTimes(shown, q)
+	blocks, _, err := findBlocks(t.Context(), t.TempDir(), []string{db.Dir()})
+	require.NoError(t, err)
+	for _, b := range blocks {
+		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
+		require.NoError(t, err)
+		q, err := tsdb.NewBlockQuerier(block, 0, math.MaxInt64)
+		require.NoError(t, err)
+		addTimes(imported, q)
+		require.NoError(t, block.Close())
+	}
+	require.Len(t, shown, 290+5+10-21)
+	require.Equal(t, shown, imported)
+}
