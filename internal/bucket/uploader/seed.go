@@ -170,7 +170,9 @@ func (u *Uploader) loadManifest(ctx context.Context, p *place, manifest *chain.M
 		}
 	}
 	refs := p.learn(req.Shard, manifest.Objects)
-	loadFrom := func(objects store.Objects) error { return req.Load(inv, countedObjects{objects, req.Progress}, allLocal) }
+	loadFrom := func(objects store.Objects) error {
+		return req.Load(inv, countedObjects{objects, req.Progress}, allLocal)
+	}
 	if req.Seed == nil && req.Map.Level() >= level.Mended { // An object is given up only once every member has missed it.
 		others := u.listOthers(ctx, req.Shard, p)
 		err = requireStored(ctx, p, req.Shard, slices.DeleteFunc(inv.Remote(), func(o store.Object) bool { return others[o.Name()] != nil }))
