@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -33,6 +34,34 @@ func TestALossUndoesNoDeletionIfTheOldShardsGoBackWithTheController(t *testing.T
 	c.Check(all)
 	c.Write(ofJob("deleted", 10, end+1)...)
 	c.Check(all)
+}
+
+// Each new leader adds to the epochs. So the gateway has seen writes in later ones than any view that is left leads to.
+func TestALossIsAcceptedIfOnlyAWitnessKnowsTheLatestViews(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Start(t, rig.Options{Shards: 8, Spread: 2}), rig.Now(1)-rig.Minute
+	c.Write(ofJob("stays", 60, end)...)
+	putBack := snapshotAllButGateways(c)
+	for range 2 {
+		c.Restart(c.Controllers...)
+	}
+	c.Restart(c.Nodes...)
+	rig.NewClient(t, c.URL).Write(ofJob("lost", 60, end)...)
+	for _, g := range c.Gateways {
+		g.Kill()
+		require.NoError(t, os.RemoveAll(filepath.Join(g.Dir, "member.base")))
+		require.NoError(t, os.RemoveAll(filepath.Join(g.Dir, "member.log")))
+	}
+	putBack()
+	for _, g := range c.Gateways {
+		require.NoError(t, g.Start())
+	}
+	rig.Until(t, "the shards go on", func() bool {
+		c.Run("accept-loss", "--yes")
+		return c.Run("status").Code == 0 && c.Get("/api/v1/query?timeout=3s&query="+moving).Code == http.StatusOK
+	})
+	c.Write(ofJob("later", 10, end)...)
+	c.Check(rig.Query{Expr: "sum_over_time(" + moving + "[1d])", End: end + rig.Minute})
 }
 
 // snapshotAllButGateways copies folders with no restart, so that no view changes. putBack starts the members from the copies.

@@ -1,7 +1,9 @@
 package batch
 
 import (
+	"context"
 	"encoding/binary"
+	"sync"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
@@ -37,6 +39,22 @@ func (q *Inquiry) Decode(b []byte) error {
 		}
 	}
 	return finish(in, "inquiry")
+}
+
+// Ask returns the replies of some gateways, in their order. That of one which fails, or is of another cluster, is empty.
+func (q Inquiry) Ask(ctx context.Context, call func(context.Context, string, rpc.Method, []byte) ([]byte, error), name string, gateways []cluster.Member) []Acked {
+	req, replies := q.Append(nil), make([]Acked, len(gateways))
+	var calls sync.WaitGroup
+	for i, g := range gateways {
+		calls.Go(func() {
+			var a Acked
+			if b, err := call(ctx, g.Address, AckedMethod, req); err == nil && a.Decode(b) == nil && a.Cluster == name {
+				replies[i] = a
+			}
+		})
+	}
+	calls.Wait()
+	return replies
 }
 
 // Acked has the latest Outcome.Position of each shard of an Inquiry, or zero.

@@ -130,6 +130,9 @@ type Proposal struct {
 	View  View    `json:"view"`
 	// Resumes is where the proposer's log ends, if every member has restarted and the shard is to go on from that.
 	Resumes *Position `json:"resumes,omitempty"`
+	// Witnessed is the latest epoch in which a gateway saw the shard commit. Only the controller sets it, for a view that GivesUp.
+	// That is stored under a higher epoch, since Forgets would bar all views after it otherwise.
+	Witnessed uint32 `json:"-"`
 }
 
 // RaiseBase records that a position has committed. A shard with one copy has no better disk to wait for, so it records none.

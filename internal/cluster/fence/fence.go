@@ -67,7 +67,7 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || m.Loses(p) || (!ours && (!t.fences(m, &s.View, members) || !t.fences(m, &s.View, p.View.PriorMembers()))) {
 		return false
 	}
-	p.View.Epoch += Leap * (count - max(s.View.Ballot, 1))
+	p.View.Epoch = max(p.View.Epoch, p.Witnessed+1) + Leap*(count-max(s.View.Ballot, 1))
 	p.View.Ballot = count
 	p.View.RaiseBase(s.View.Base)
 	if !t.mayPart(m, p.Shard, &p.View) {

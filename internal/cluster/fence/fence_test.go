@@ -136,3 +136,15 @@ func TestAViewOfTwoFromBeforeTheUpgradeGetsNoArbiters(t *testing.T) {
 	require.True(t, term.Accept(m, next(m, "a", "b")))
 	require.Nil(t, m.Shards[0].View.Tiebreak)
 }
+
+func TestAViewThatGivesUpPassesTheEpochsThatGatewaysHaveSeen(t *testing.T) {
+	term, m := inherited("a", "b", "c")
+	term.Heard(cluster.Member{ID: "a"}, m.Ballot, 0)
+	term.Heard(cluster.Member{ID: "b"}, m.Ballot, 0)
+	acked := cluster.Position{Epoch: 3 * Leap, Index: 1}
+	p := m.GiveUp(0)
+	p.Witnessed = acked.Epoch
+	require.True(t, term.Accept(m, p))
+	require.EqualValues(t, acked.Epoch+1+Leap, m.Shards[0].View.Epoch)
+	require.False(t, next(m, "a", "b", "c").Forgets(acked))
+}

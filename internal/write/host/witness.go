@@ -34,18 +34,7 @@ func (h *Host) witnessed(m *cluster.Map, proposals []cluster.Proposal) []cluster
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	gateways := m.WithRole(cluster.Gateway)
-	req := shards.Append(nil)
-	replies := make([]batch.Acked, len(gateways))
-	var calls sync.WaitGroup
-	for i, g := range gateways {
-		calls.Go(func() {
-			var a batch.Acked
-			if b, err := h.cfg.Pool.Call(ctx, g.Address, batch.AckedMethod, req); err == nil && a.Decode(b) == nil && a.Cluster == m.Cluster {
-				replies[i] = a
-			}
-		})
-	}
-	calls.Wait()
+	replies := shards.Ask(ctx, h.cfg.Pool.Call, m.Cluster, gateways)
 	heard := 0
 	for _, a := range replies {
 		heard += min(len(a.Positions), 1)

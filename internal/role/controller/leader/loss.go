@@ -30,8 +30,8 @@ func (l *Leader) hopeless(now time.Time, m *cluster.Map, id cluster.ShardID) boo
 	})
 }
 
-// AcceptLoss has some Hopeless shards go on with what is left of them: all, or after an error none.
-func AcceptLoss(now time.Time, shards []cluster.ShardID) Edit {
+// AcceptLoss has some Hopeless shards go on with what is left of them: all, or after an error none. witnessed has their Proposal.Witnessed.
+func AcceptLoss(now time.Time, shards []cluster.ShardID, witnessed map[cluster.ShardID]uint32) Edit {
 	return func(l *Leader, m *cluster.Map) error {
 		if len(m.Grids) > 0 && m.Level() < level.Mended {
 			return fault.Invalid("nothing was given up: finish the upgrade with `tidemark upgrade finalize` first, or a widened metric could lose all of its history")
@@ -45,7 +45,9 @@ func AcceptLoss(now time.Time, shards []cluster.ShardID) Edit {
 			return err
 		}
 		for _, id := range shards {
-			if !l.hopeless(now, m, id) || !l.term.Accept(next, m.GiveUp(id, slices.Concat(next.Shards[id].Replicas, spares[id])...)) {
+			p := m.GiveUp(id, slices.Concat(next.Shards[id].Replicas, spares[id])...)
+			p.Witnessed = witnessed[id]
+			if !l.hopeless(now, m, id) || !l.term.Accept(next, p) {
 				return fault.Refused("nothing was given up, because shard %d is changing; try again in a few seconds", id)
 			}
 		}

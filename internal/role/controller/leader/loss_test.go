@@ -22,13 +22,13 @@ func TestALossIsAcceptedOnlyOnceEveryCopyIsWrittenOff(t *testing.T) {
 	f.pass(10 * time.Second)
 	for _, id := range dead {
 		require.Empty(t, f.Hopeless(f.now))
-		require.Error(t, f.round(leader.AcceptLoss(f.now, []cluster.ShardID{0}))[0])
+		require.Error(t, f.round(leader.AcceptLoss(f.now, []cluster.ShardID{0}, nil))[0])
 		require.NoError(t, f.declareGone(id))
 	}
 	f.pass(time.Minute)
 	lost, old := f.Hopeless(f.now), f.log.Map
 	require.Contains(t, lost, cluster.ShardID(0))
-	require.NoError(t, f.round(leader.AcceptLoss(f.now, lost))[0])
+	require.NoError(t, f.round(leader.AcceptLoss(f.now, lost, nil))[0])
 	for id, s := range f.log.Map.Shards {
 		require.Equal(t, !slices.ContainsFunc(old.Shards[id].View.InSync, old.Live), s.View.GivesUp())
 	}
@@ -66,7 +66,7 @@ func TestALossIsAcceptedWithEveryNodeThatMayHaveACopy(t *testing.T) {
 				require.NoError(t, f.declareGone(id))
 			}
 			f.pass(time.Minute)
-			require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0])
+			require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now), nil))[0])
 			require.True(t, f.log.Map.Shards[0].View.GivesUp())
 			require.Contains(t, f.log.Map.Shards[0].View.InSync, holder, name)
 		}
@@ -87,7 +87,7 @@ func TestALossIsAcceptedOnlyIfEveryMemberIsStrandedInThePresentView(t *testing.T
 	}
 	f.pass(time.Second)
 	require.Equal(t, []cluster.ShardID{1}, f.Hopeless(f.now))
-	require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0])
+	require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now), nil))[0])
 	require.True(t, f.log.Map.Shards[1].View.GivesUp())
 	require.Empty(t, f.Hopeless(f.now))
 }
@@ -105,10 +105,10 @@ func TestALossIsNotAcceptedWhileANodeIsOpeningItsShards(t *testing.T) {
 		require.NoError(t, f.declareGone(id))
 	}
 	f.pass(time.Minute)
-	require.ErrorContains(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0], string(starting))
+	require.ErrorContains(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now), nil))[0], string(starting))
 	starting = ""
 	f.pass(time.Second)
-	require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0])
+	require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now), nil))[0])
 }
 
 func TestALossWaitsForTheLevelThatKeepsAWidenedMetric(t *testing.T) {
@@ -117,7 +117,7 @@ func TestALossWaitsForTheLevelThatKeepsAWidenedMetric(t *testing.T) {
 		return f.round(func(l *leader.Leader, m *cluster.Map) error {
 			m = m.Clone()
 			m.Reached, m.Grids = reached, grids
-			return leader.AcceptLoss(f.now, nil)(l, m)
+			return leader.AcceptLoss(f.now, nil, nil)(l, m)
 		})[0]
 	}
 	require.NoError(t, acceptAt(level.Tagged))
