@@ -22,7 +22,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | | **Wrong answers** | |
 | J11 | Nodes that are written off, but only cut off, answer on | [No fix](bugs/decommission-of-cut-off-nodes.md). |
 | J12 | A snapshot of a running node is admitted | [No fix](bugs/replaced-node-keeps-granting-leases.md). |
-| J13 | A loss undoes a deletion whose gateway has gone | [Fixed](bugs/accept-loss-undoes-delete.md), also [after a move](bugs/salvage-revives-deleted.md), except for what 0.4.0 deleted. No fix if every gateway loses the record. |
+| J13 | A loss undoes a deletion whose gateway has gone | [Fixed](bugs/accept-loss-undoes-delete.md), also [after a move](bugs/salvage-revives-deleted.md), except for what 0.4.0 deleted if the loss comes before the upgrade is finalized. No fix if every gateway loses the record. |
 | J14 | An abandoned write undoes a quick deletion | [Fixed](bugs/abandoned-write-undoes-quick-delete.md). |
 | J15 | A large query counts samples past a tenant's retention | [Fixed](bugs/small-query-counts-expired.md). |
 | J16 | Two reads of a pair differ near the retention floor | [Fixed](bugs/pair-near-floor-changes.md). |

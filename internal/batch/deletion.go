@@ -31,6 +31,8 @@ type LogEnds struct {
 type Missed struct {
 	Entry  []byte            `json:"entry"`
 	Shards []cluster.ShardID `json:"shards"`
+	// Former are those whose logs end before a position by which the moves of the entry's Pins had been made.
+	Former []cluster.ShardID `json:"former,omitempty"`
 }
 
 // What a replica has found of a deletion.
@@ -62,11 +64,15 @@ const (
 )
 
 // Predated returns the entries that repeat d on a shard that has gone back in a loss, for the series that had left it by the time of d.
-// That is for the deletions of 0.4.0, which went only to a metric's present shards.
-func (d *Deletion) Predated(shard cluster.ShardID, moves widen.State, dir cluster.Directory) (entries [][]byte) {
+// That is for the deletions of 0.4.0, which went only to a metric's present shards. isFormer says that the shard is one of Missed.Former.
+// Its log then leads to the pins' moves, even if the directory has forgotten them.
+func (d *Deletion) Predated(shard cluster.ShardID, moves widen.State, dir cluster.Directory, isFormer bool) (entries [][]byte) {
 	for _, pin := range d.Pins {
-		part := Deletion{MinT: d.MinT, MaxT: d.MaxT, OnlyKept: !moves.Predates(shard, dir, pin)}
-		if !pin.Member || (part.OnlyKept && !moves.KeptPredate(dir, pin)) {
+		if !isFormer && widen.IsUndone(dir, pin) {
+			continue
+		}
+		part := Deletion{MinT: d.MinT, MaxT: d.MaxT, OnlyKept: !moves.Predates(shard, dir.Layout(), pin)}
+		if !pin.Member || (part.OnlyKept && !moves.KeptPredate(pin)) {
 			continue
 		}
 		for _, ms := range d.Selectors {

@@ -174,7 +174,7 @@ func TestKeepersRepeatDeletionsOnlyOnTheSeriesOfOtherCells(t *testing.T) {
 	writeAll(at + 1) // after the deletion, and in its range
 	d.Pins = c.directory.Route(nil).Pins(first[0])
 	for _, sh := range c.shards {
-		for _, entry := range d.Predated(sh.ID, sh.Moves(), c.directory) {
+		for _, entry := range d.Predated(sh.ID, sh.Moves(), c.directory, false) {
 			sh.Entry(entry)
 		}
 	}

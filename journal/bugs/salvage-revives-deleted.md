@@ -31,6 +31,27 @@ These two histories, which are reasoned and were not run, leave the same sample 
 | write, snapshot, move, deletion, back to the snapshot | go |
 | snapshot, move, deletion, back to the snapshot, write | stay |
 
-**Left to try.** That covers a cluster that goes back before its upgrade is finalized. For a later loss, a gateway could log an entry on the old shards for each of 0.4.0's receipts, and witness it, so that they do not go back unnoticed.
+So no fix is possible for a cluster that goes back unnoticed before its upgrade is finalized: `TestKnownAnEarlierReleasesDeletionDoesNotHoldAnOldShardBack`.
 
-**Tests.** `TestALossUndoesNoDeletionIfTheOldShardsGoBackWithTheController` on real processes, `TestAKeeperGivesOutNothingThatWasDeletedWhileItKeptIt` and `TestAGatewayWitnessesTheDeletionsOfOthers`.
+**The third fix** is for a later loss. Once the upgrade is finalized, a gateway logs an empty entry on the old shards for 0.4.0's receipts, witnesses it, and keeps its positions in a supplement that all gateways get.
+It does so only if the map has the receipt's move, which rules out the second history. An old shard whose log ends before that entry waits for `accept-loss`.
+It then repeats the deletion only if its own state is from before the move, since a second move may have brought it later samples.
+
+Each row is one run on real processes. 0.4.0 widened a metric and deleted 300 samples, and after the upgrade all but the gateway went back to snapshots.
+
+| case | before the fix | with it |
+|---|---|---|
+| the gateway has its saved map | 0 samples back | 0 |
+| it has lost that | 300 back | 0 |
+| likewise, and the snapshots are from after later writes and a second move | not run | 0 back, 0 lost |
+| likewise, and the cluster also went back before the upgrade and took writes | not run | no supplement is made, and 0 are lost |
+
+**A wrong guess** was that every such loss shows it. An upgrade's restarts change all views, so any map from after it tells that the old shards have gone back.
+
+**The first try** turned the second row into an outage that `accept-loss` did not end. Any write after the upgrade did the same, so that was [another bug](witness-outlasts-every-map.md).
+
+**Not chosen.** Recording the new positions as commits of the deletion. A shard would repeat it whatever its state, and take samples that a second move had brought.
+
+**Cost.** A gateway reads each receipt once after it starts. A supplement needs the old shards to be up, and is tried every 5 s until they are. It does not cover a source that has yet to release by then, and goes back to between the entry and its Release.
+
+**Tests.** `TestALossUndoesNoDeletionIfTheOldShardsGoBackWithTheController` and `TestALossUndoesNoDeletionOfAnEarlierRelease` on real processes, `TestASupplementHoldsAnOldShardBackUntilItHasRepeatedTheDeletion`, `TestAKeeperGivesOutNothingThatWasDeletedWhileItKeptIt` and `TestAGatewayWitnessesTheDeletionsOfOthers`.

@@ -95,27 +95,24 @@ func (s State) Gathering() (grids []*Grid) {
 // Keeps reports whether the shard is a keeper of a metric.
 func (s State) Keeps(metric string) bool { return s.get(metric).keeps }
 
-// Predates reports whether the shard has series that were all written before any request with a pin.
-func (s State) Predates(shard cluster.ShardID, d cluster.Directory, pin Pin) bool {
-	if isUndone(d, pin) {
-		return false
-	}
+// Predates reports whether the shard has series that were all written before any request with a pin, if its log leads to the pin's move.
+func (s State) Predates(shard cluster.ShardID, l placement.Layout, pin Pin) bool {
 	m := s.get(pin.Metric)
 	generation := versionOf(m.grid).Generation
 	if m.stage == kept {
 		return generation <= pin.Version.Generation
 	}
-	return m.hasOwnSeries(InLayout(d.Layout(), m.name, shard)) && generation < pin.Version.Generation
+	return m.hasOwnSeries(InLayout(l, m.name, shard)) && generation < pin.Version.Generation
 }
 
 // KeptPredate is Predates for just the series that the shard keeps for other cells. Those of its own may have later writes.
-func (s State) KeptPredate(d cluster.Directory, pin Pin) bool {
+func (s State) KeptPredate(pin Pin) bool {
 	m := s.get(pin.Metric)
-	return m.keeps && !isUndone(d, pin) && versionOf(m.grid).Generation <= pin.Version.Generation
+	return m.keeps && versionOf(m.grid).Generation <= pin.Version.Generation
 }
 
-// isUndone reports whether the whole cluster has been put back to before a pin's grid. It may have taken writes since.
-func isUndone(d cluster.Directory, pin Pin) bool {
+// IsUndone reports whether the whole cluster has been put back to before a pin's grid. It may have taken writes since.
+func IsUndone(d cluster.Directory, pin Pin) bool {
 	present := versionOf(d.GridOf(pin.Metric))
 	return present != pin.Version && present.Generation <= pin.Version.Generation
 }

@@ -40,8 +40,9 @@ func TestOnlySeriesFromBeforeAGridPredateItsDeletions(t *testing.T) {
 	l.drive(second.Coordinator(), 0, Decide)
 	pin := Pin{Metric: "m", Version: first.To.Version}
 	for shard, s := range l.states {
-		require.False(t, s.Predates(cluster.ShardID(shard), l.directory(), pin), "shard %d may have later samples", shard)
+		require.False(t, s.Predates(cluster.ShardID(shard), l.layout, pin), "shard %d may have later samples", shard)
 	}
-	require.True(t, State{}.Predates(first.Sources[0], l.directory(), pin))
-	require.False(t, State{}.Predates(first.Sources[0], cluster.NewDirectory(l.layout), pin))
+	require.True(t, State{}.Predates(first.Sources[0], l.layout, pin))
+	require.False(t, IsUndone(l.directory(), pin))
+	require.True(t, IsUndone(cluster.NewDirectory(l.layout), pin))
 }

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 )
@@ -42,20 +43,24 @@ func (h *Host) salvageWaits() (waits []string) {
 	return waits
 }
 
-// appendPredated adds the deletions that shards lack because a metric had left them by then. entry was sent to that metric's later shards.
+// appendPredated adds the deletions that shards lack because a metric had left them by then. d was sent to that metric's later shards.
 func appendPredated(deletions map[cluster.ShardID][][]byte, m *cluster.Map, ends map[cluster.ShardID]cluster.Repair,
-	held func(cluster.ShardID) *store.Shard, entry []byte,
+	held func(cluster.ShardID) *store.Shard, d batch.Missed,
 ) error {
 	var b batch.Batch
-	if err := b.Decode(entry); err != nil || len(b.Deletion.Pins) == 0 {
+	if err := b.Decode(d.Entry); err != nil || len(b.Deletion.Pins) == 0 {
 		return err
 	}
 	for id, repair := range ends {
+		isFormer := slices.Contains(d.Former, id)
+		if !isFormer && m.Level() < level.Mended { // The controllers may have gone back to before the upgrade.
+			continue
+		}
 		sh := held(id)
 		if sh == nil || sh.Position().Index < repair.End.Index {
 			return fmt.Errorf("shard %d has yet to apply its log", id)
 		}
-		deletions[id] = append(deletions[id], b.Deletion.Predated(id, sh.Moves(), m.Directory())...)
+		deletions[id] = append(deletions[id], b.Deletion.Predated(id, sh.Moves(), m.Directory(), isFormer)...)
 	}
 	return nil
 }

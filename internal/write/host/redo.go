@@ -47,8 +47,7 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.R
 	if len(ends) == 0 {
 		return nil, nil
 	}
-	salvages := m.Level() >= level.Mended
-	req, err := json.Marshal(batch.LogEnds{Cluster: m.Cluster, Ends: ends, Pinned: salvages})
+	req, err := json.Marshal(batch.LogEnds{Cluster: m.Cluster, Ends: ends, Pinned: m.Level() >= level.Mended})
 	if err != nil {
 		return nil, err
 	}
@@ -82,10 +81,7 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.R
 			for _, id := range d.Shards {
 				deletions[id] = append(deletions[id], d.Entry)
 			}
-			if !salvages {
-				continue
-			}
-			if err := appendPredated(deletions, m, ends, held, d.Entry); err != nil {
+			if err := appendPredated(deletions, m, ends, held, d); err != nil {
 				return nil, err
 			}
 		}

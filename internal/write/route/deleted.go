@@ -43,9 +43,13 @@ type receipt struct {
 	until   int64          // no sample that it has deleted is later
 }
 
+type shardPositions = map[cluster.ShardID]cluster.Position
+
 type receiptPiece struct {
-	Entry []byte                               `json:"entry"`
-	At    map[cluster.ShardID]cluster.Position `json:"at"`
+	Entry []byte         `json:"entry"`
+	At    shardPositions `json:"at"`
+	// Former is in a supplement. It has positions by which the Entry's metrics had left some shards, and needs level.Mended.
+	Former shardPositions `json:"former!,omitempty"`
 }
 
 type receipts struct {
@@ -99,7 +103,7 @@ func (rs *receipts) note(r *receipt, e batch.Entry, pos cluster.Position) {
 	}
 	if i < 0 {
 		i = len(r.Pieces)
-		r.Pieces = append(r.Pieces, receiptPiece{e.Data, map[cluster.ShardID]cluster.Position{}})
+		r.Pieces = append(r.Pieces, receiptPiece{Entry: e.Data, At: shardPositions{}})
 	}
 	r.Pieces[i].At[e.Shard] = pos
 }
@@ -184,20 +188,17 @@ func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
 	if err := wire.DecodeJSON(body, &req); err != nil {
 		return nil, fault.Refused("a question about deletions: %w", err)
 	}
-	latest := map[string]map[cluster.ShardID]cluster.Position{} // by entry, of the shards that lack it
+	latest := map[string]receiptPiece{} // by entry, with the shards that lack it
 	visit := func(r *receipt) {
+		if r.Cluster != req.Cluster {
+			return
+		}
 		for _, p := range r.Pieces {
-			entry := string(p.Entry)
-			if req.Pinned && r.Cluster == req.Cluster && latest[entry] == nil && hasPins(p.Entry) {
-				latest[entry] = map[cluster.ShardID]cluster.Position{}
-			}
-			for id, at := range p.At {
-				if repair, asked := req.Ends[id]; asked && r.Cluster == req.Cluster && repair.End.Compare(at) < 0 && latest[entry][id].Compare(at) < 0 {
-					if latest[entry] == nil {
-						latest[entry] = map[cluster.ShardID]cluster.Position{}
-					}
-					latest[entry][id] = at
-				}
+			l, known := latest[string(p.Entry)]
+			l.Entry = p.Entry
+			l.At, l.Former = withLacking(l.At, p.At, req.Ends), withLacking(l.Former, p.Former, req.Ends)
+			if known || len(l.At)+len(l.Former) > 0 || (req.Pinned && hasPins(p.Entry)) {
+				latest[string(p.Entry)] = l
 			}
 		}
 	}
@@ -214,14 +215,10 @@ func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
 		again  []receiptPiece
 	)
 	for _, entry := range slices.Sorted(maps.Keys(latest)) {
-		missed = append(missed, batch.Missed{Entry: []byte(entry), Shards: slices.Sorted(maps.Keys(latest[entry]))})
-		p := receiptPiece{[]byte(entry), map[cluster.ShardID]cluster.Position{}}
-		for id, at := range latest[entry] {
-			if done := req.Ends[id].Done(); at.Compare(done) < 0 {
-				p.At[id] = done
-			}
-		}
-		if len(p.At) > 0 {
+		l := latest[entry]
+		missed = append(missed, batch.Missed{Entry: l.Entry, Shards: slices.Sorted(maps.Keys(l.At)), Former: slices.Sorted(maps.Keys(l.Former))})
+		p := receiptPiece{Entry: l.Entry, At: repeatedBy(l.At, req.Ends), Former: repeatedBy(l.Former, req.Ends)}
+		if len(p.At)+len(p.Former) > 0 {
 			again = append(again, p)
 		}
 	}
@@ -229,6 +226,30 @@ func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(missed)
+}
+
+// withLacking raises latest, which may be nil, to those positions that lie after the ends of their shards' logs.
+func withLacking(latest, positions shardPositions, ends map[cluster.ShardID]cluster.Repair) shardPositions {
+	for id, at := range positions {
+		if repair, asked := ends[id]; asked && repair.End.Compare(at) < 0 && latest[id].Compare(at) < 0 {
+			if latest == nil {
+				latest = shardPositions{}
+			}
+			latest[id] = at
+		}
+	}
+	return latest
+}
+
+// repeatedBy returns by where some shards will have repeated a deletion, unless that is on record.
+func repeatedBy(latest shardPositions, ends map[cluster.ShardID]cluster.Repair) shardPositions {
+	by := shardPositions{}
+	for id, at := range latest {
+		if done := ends[id].Done(); at.Compare(done) < 0 {
+			by[id] = done
+		}
+	}
+	return by
 }
 
 func hasPins(entry []byte) bool {

@@ -12,17 +12,18 @@ import (
 	"harborline.example/tidemark/internal/knownbug"
 )
 
-// The metric has moved from shard 0 to shard 1, and 0.4.0 has sent its deletion only to the latter.
+// The metric has moved from shard 0 to shard 1, and 0.4.0 has sent its deletion only to the latter. The upgrade is not finalized.
 func TestKnownAnEarlierReleasesDeletionDoesNotHoldAnOldShardBack(t *testing.T) {
 	m := &cluster.Map{Cluster: "c", Shards: make([]cluster.Shard, 2)}
 	w := New(Config{Source: fixedMap{m}, DeletionsDir: t.TempDir()})
 	defer w.Close()
 	d := batch.Deletion{MaxT: 1, Pins: []cluster.Pin{{Metric: "m", Version: cluster.GridVersion{Generation: 1}, Member: true}}}
-	piece := receiptPiece{d.Append(nil), map[cluster.ShardID]cluster.Position{1: {Epoch: 1, Index: 10}}}
+	piece := receiptPiece{Entry: d.Append(nil), At: shardPositions{1: {Epoch: 1, Index: 10}}}
 	offer, err := json.Marshal(receiptOffer{Receipts: map[string]*receipt{"5_A.deletion": {Cluster: "c", Pieces: []receiptPiece{piece}}}})
 	require.NoError(t, err)
 	_, err = w.takeReceipts(t.Context(), offer)
 	require.NoError(t, err)
+	w.supplementReceipts(map[string]bool{})
 
 	back := cluster.Proposal{View: cluster.View{Epoch: 2, InSync: []cluster.ID{"a", "b"}}, Resumes: &cluster.Position{Epoch: 1, Index: 1}}
 	require.True(t, back.Forgets(w.witness.getLocked(saltOf(m), 1)))

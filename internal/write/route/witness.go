@@ -56,10 +56,12 @@ func (w *witness) noteReceipt(m *cluster.Map, r *receipt) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, p := range r.Pieces {
-		for id, pos := range p.At {
-			isRepeat := pos == cluster.Repair{Epoch: pos.Epoch}.Done() // No log has that position.
-			if int(id) < len(m.Shards) && !isRepeat {
-				w.raiseLocked(salt, id, pos)
+		for _, positions := range []shardPositions{p.At, p.Former} {
+			for id, pos := range positions {
+				isRepeat := pos == cluster.Repair{Epoch: pos.Epoch}.Done() // No log has that position.
+				if int(id) < len(m.Shards) && !isRepeat {
+					w.raiseLocked(salt, id, pos)
+				}
 			}
 		}
 	}

@@ -147,6 +147,7 @@ func New(cfg Config) *Writer {
 	w.receipts.open(cfg.DeletionsDir)
 	if cfg.Self != "" {
 		w.running.Go(w.keepSharingReceipts)
+		w.running.Go(w.keepSupplementingReceipts)
 	}
 	if cfg.AckedFile != "" {
 		w.witness.open(w.ctx, cfg.AckedFile, cfg.Logger)
