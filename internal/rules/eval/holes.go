@@ -2,6 +2,7 @@ package eval
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	UsualLag = 15_000
 	// holeStep is fine enough to show one missing scrape of a job that has one each second.
 	holeStep = 500
+	// holeFactor is how much longer than usual a gap must be to count as a hole.
+	holeFactor = 1.4
 )
 
 // floorOf returns the time after which each series has a sample, if it was live when some senders were held up.
@@ -56,6 +59,30 @@ func (e *Evaluator) trimAtHole(ctx context.Context, task Task, s Senders) (sched
 	return span, nil
 }
 
+// findHoled finds the series that have such a hole in what a rule has read during its `for`, up to a time.
+// If that cannot be told, all have one, until senders have had their time to try again.
+func (p *gapProbe) findHoled(ctx context.Context, at int64) *lackingSeries {
+	r := p.rule
+	span, err := p.trimAtHole(ctx, Task{Rule: r, Span: r.Group.Grid.Span(at-1, at, 1)}, p.Senders)
+	if span.N > 0 || !errors.Is(err, ErrHeld) {
+		return &lackingSeries{rule: r, hashes: map[string]map[uint64]bool{}}
+	}
+	silence, _ := p.backingOff()
+	queried := at - r.Group.Offset
+	sinceUsual := queried - (silence.Since - UsualLag)
+	found, err := p.findSeries(ctx, func(s ruleset.Selector) []timedQuery {
+		oldest := func(window, offset int64) string {
+			return fmt.Sprintf("max_over_time((time() - timestamp(%s))[%dms:%dms] offset %dms)", s, window, holeStep, offset)
+		}
+		text := fmt.Sprintf("%s > %s * %g + %g", oldest(min(sinceUsual, r.For+s.Range), 0), oldest(maxScrapeInterval, sinceUsual), holeFactor, holeStep/1000.)
+		return []timedQuery{{text, queried}}
+	})
+	if err != nil {
+		return &lackingSeries{untraced: true}
+	}
+	return found
+}
+
 // firstHole returns the time of the sample after which some series of a job first goes without one for much longer than any did
 // up to usualUntil. It is math.MaxInt64 if none does. Each point has the oldest of those series' latest times, in seconds.
 func firstHole(oldest []promql.FPoint, usualUntil int64) int64 {
@@ -65,7 +92,7 @@ func firstHole(oldest []promql.FPoint, usualUntil int64) int64 {
 		switch age := p.T - sampledAt; {
 		case p.T <= usualUntil:
 			usual = max(usual, age)
-		case usual >= 0 && age > usual*7/5+holeStep:
+		case usual >= 0 && float64(age) > float64(usual)*holeFactor+holeStep:
 			return sampledAt
 		}
 	}

@@ -35,6 +35,8 @@ type Doubts struct {
 	unconfirmed Unconfirmed
 	absentAt    lulls
 	hasLooked   bool // absentAt has the times before the task too
+	holedAt     int64
+	holed       *lackingSeries // at that time
 }
 
 // lulls has the last time at which each of some pending alerts was absent, by the hash of its labels.
@@ -97,15 +99,22 @@ func (d *Doubts) lookBack(ctx context.Context) {
 	}
 }
 
-// awaitsSamples reports whether an alert may rest on the last samples of a sender that is held up, and not yet given up.
+// awaitsSamples reports whether an alert may rest on the last samples before a gap that its sender may yet fill.
 func (d *Doubts) awaitsSamples(ctx context.Context, a alert.Alert, at int64) bool {
 	if d.unconfirmed.After == math.MaxInt64 || alert.Fires(d.unconfirmed.Replayed, a.Labels) {
 		return false
 	}
 	queried := at - d.task.Rule.Group.Offset
-	return slices.ContainsFunc(d.probe.shadows(queried), func(outage shadow) bool {
+	lacks := slices.ContainsFunc(d.probe.shadows(queried), func(outage shadow) bool {
 		return queried-outage.Start <= AlertsWait && d.probe.lacks(ctx, a, outage, queried)
 	})
+	if lacks || d.task.Rule.For == 0 {
+		return lacks
+	}
+	if d.holed == nil || d.holedAt != at {
+		d.holedAt, d.holed = at, d.probe.findHoled(ctx, at)
+	}
+	return d.holed.bearOn(a)
 }
 
 // RestartAtLulls returns a copy of a rule's alerts in which no pending one is active from before a lull. That is one of the task's

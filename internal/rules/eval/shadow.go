@@ -110,15 +110,7 @@ type lackingSeries struct {
 
 // findLacking finds the series that were live before an outage, have not ended, and lack samples at an end of a window that the rule reads at a time.
 func (p *gapProbe) findLacking(ctx context.Context, outage shadow, at int64) (*lackingSeries, error) {
-	r := p.rule
-	found := &lackingSeries{rule: r, hashes: map[string]map[uint64]bool{}}
-	selectors, ok := p.Index.Upstream(r, maxProbed)
-	if !ok {
-		found.untraced = true
-		return found, nil
-	}
-	traceable := len(selectors) == len(r.Selectors) && keepsLabels(r)
-	for _, s := range selectors {
+	return p.findSeries(ctx, func(s ruleset.Selector) (queries []timedQuery) {
 		edges := []int64{at}
 		if s.Range > 0 && at-s.Range > outage.Start {
 			edges = append(edges, at-s.Range)
@@ -128,10 +120,33 @@ func (p *gapProbe) findLacking(ctx context.Context, outage shadow, at int64) (*l
 			if after, until, isNeeded := p.signOfLife(outage, edge, at); isNeeded {
 				text += " and " + ruleset.ByName(fmt.Sprintf("last_over_time(%s[%dms] @ %.3f)", s, until-after, float64(until)/1000))
 			}
+			queries = append(queries, timedQuery{text, edge})
+		}
+		return queries
+	})
+}
+
+type timedQuery struct {
+	text string
+	at   int64
+}
+
+// findSeries collects the results of some queries for each selector that the rule rests on.
+func (p *gapProbe) findSeries(ctx context.Context, queries func(ruleset.Selector) []timedQuery) (*lackingSeries, error) {
+	r := p.rule
+	found := &lackingSeries{rule: r, hashes: map[string]map[uint64]bool{}}
+	selectors, ok := p.Index.Upstream(r, maxProbed)
+	if !ok {
+		found.untraced = true
+		return found, nil
+	}
+	traceable := len(selectors) == len(r.Selectors) && keepsLabels(r)
+	for _, s := range selectors {
+		for _, q := range queries(s) {
 			if !traceable {
-				text = fmt.Sprintf("count(%s)", text)
+				q.text = fmt.Sprintf("count(%s)", q.text)
 			}
-			silent, err := p.Vector(ctx, Instant(r.Group, text, edge))
+			silent, err := p.Vector(ctx, Instant(r.Group, q.text, q.at))
 			if err != nil {
 				return nil, err
 			}
@@ -163,9 +178,12 @@ func lackingAt(s ruleset.Selector, elapsed int64) string {
 }
 
 // notDueYet returns a query for the series whose last sample is no older than their interval from before an outage.
+// That is the time for which they were live in a stretch, divided by their samples. A step is added, since that time is known no better and samples come late.
 func notDueYet(s ruleset.Selector, elapsed int64) string {
-	const seconds = 2 * maxScrapeInterval / 1000
-	return fmt.Sprintf("(time() - timestamp(%[1]s) <= %[2]d / (count_over_time(%[1]s[%[2]ds] offset %[3]dms) > 1))", s, seconds, elapsed)
+	const seconds, step = 2 * maxScrapeInterval / 1000, 10
+	samples := fmt.Sprintf("(count_over_time(%s[%ds] offset %dms) > 1)", s, seconds, elapsed)
+	live := fmt.Sprintf("%d * count_over_time(%s[%ds:%ds] offset %dms)", step, s, seconds, step, elapsed)
+	return fmt.Sprintf("(time() - timestamp(%s) <= %d / %s <= %s / %[3]s + %[5]d)", s, seconds, samples, live, step)
 }
 
 // keepsLabels reports whether each series of a rule's result comes only from series that have all of its labels.

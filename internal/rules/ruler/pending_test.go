@@ -107,3 +107,33 @@ func TestAFiringThatAnEndedSeriesHeldBackIsSent(t *testing.T) {
 		})
 	}
 }
+
+func TestAYoungSeriesIsDueAsSoonAsAnOldOne(t *testing.T) {
+	scenario(t, `{alert: Waiting, expr: waiting > 0, for: 30s}, {alert: Rising, expr: "count_over_time(waiting[20s]) > 0"}`, func(t *testing.T, g *gateway) {
+		g.send("waiting", 1, 46*time.Second, 57*time.Second)
+		g = g.restartWhilePending("b")
+		g.send("waiting", 0, -44*time.Second, time.Hour)
+		time.Sleep(3 * time.Minute)
+		require.Zero(t, g.firings("Waiting"))
+		require.Equal(t, 1, g.firings("Rising"))
+	})
+}
+
+func TestAPendingAlertWaitsForAHoleBehindItsNewestSamples(t *testing.T) {
+	for name, c := range map[string]struct {
+		inHole  float64
+		firings int
+	}{"it has a lull": {0, 0}, "it has none": {1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, `{alert: High, expr: errors > 0, for: 110s}`, func(t *testing.T, g *gateway) {
+				g = g.restartWhilePending("b")
+				g.send("errors", 1, -15*time.Second, 45*time.Second)
+				g.send("errors", 0, 45*time.Second, time.Hour)
+				time.Sleep(35 * time.Second)
+				g.send("errors", c.inHole, -80*time.Second, -50*time.Second)
+				time.Sleep(3 * time.Minute)
+				require.Equal(t, c.firings, g.firings("High"))
+			})
+		})
+	}
+}

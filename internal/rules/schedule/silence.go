@@ -12,6 +12,8 @@ const (
 	maxBackOff = minute
 	// MaxSilence is how long a silent gateway may hold up a sender that has another. Prometheus gives a request up after 30 s.
 	MaxSilence = minute
+	// MaxJoined is how long silences that follow each other count as one.
+	MaxJoined = 5 * minute
 )
 
 // Silence is a stretch in which Tidemark may not have heard some senders. It lasts until they have had their time to try again.
@@ -39,7 +41,8 @@ func (s Silence) Resembles(other Silence) bool {
 // MayBeGivenUp reports whether its length is that of a gateway which was not heard again in time.
 func (s Silence) MayBeGivenUp() bool { return s.Resembles(Silence{Since: s.Until - MaxSilence}) }
 
-// Lasting joins the silences that last at some time.
+// Lasting joins the silences that last at some time, and those that they have cut short, up to MaxJoined in all.
+// Senders that were held up again have not had their time to try.
 func Lasting(silences []Silence, at int64) (joined Silence, ok bool) {
 	for _, s := range silences {
 		if at >= s.Until {
@@ -49,6 +52,14 @@ func Lasting(silences []Silence, at int64) (joined Silence, ok bool) {
 			joined, ok = s, true
 		}
 		joined = Silence{min(joined.Since, s.Since), max(joined.Until, s.Until)}
+	}
+	for grown := ok; grown; {
+		grown = false
+		for _, s := range silences {
+			if s.Since < joined.Since && joined.Since < s.Until && joined.Until-s.Since <= MaxJoined {
+				joined.Since, grown = s.Since, true
+			}
+		}
 	}
 	return joined, ok
 }

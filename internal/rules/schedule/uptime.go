@@ -96,9 +96,11 @@ func (u Uptime) Unsettled(done, now int64, stillComing bool) (holds []Hold) {
 			continue
 		}
 		h := Hold{first, first.End}
+		due := first.due() // The calm between two outages does not count, or a hold would grow with each that it takes in.
 		for _, next := range outages[i+1:] {
-			if next.Start < h.due() {
+			if next.Start < due {
 				h.End = next.End
+				due = max(due, next.due())
 			}
 		}
 		if h.End == 0 || now < h.due() || stillComing {
