@@ -266,7 +266,9 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		if !o.Result.Unlisted {
 			d.milestones.noteEpoch(id, o)
 		}
-		d.window.noteCommit(id)
+		if len(d.round.parcel(id).items) > 0 { // A shard with no room takes a probe.
+			d.window.noteCommit(id)
+		}
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:
 		return fmt.Errorf("it does not lead shard %d", id)

@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -92,9 +93,32 @@ func TestRetriesForAShardThatIsDownTakeNoRoomOfSoundShards(t *testing.T) {
 }
 
 func TestRetriesForAStuckShardWhoseNodesLookUpTakeNoRoomOfSoundShards(t *testing.T) {
+	testRetriesForAStuckShard(t, false)
+}
+
+func TestAStuckShardThatTakesProbesStaysOutOfTheRoomOfSoundShards(t *testing.T) {
+	testRetriesForAStuckShard(t, true)
+}
+
+func testRetriesForAStuckShard(t *testing.T, takesProbes bool) {
 	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
 		c.Discard = true
-		c.Before = pause("n1")
+		var isProbe atomic.Bool
+		c.Before = func(ctx context.Context, node string) error {
+			if isProbe.Load() {
+				return nil
+			}
+			return pause("n1")(ctx, node)
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go func() {
+			for takesProbes && pulse.Sleep(ctx, 333_333*time.Microsecond) { // No write is sent at those times.
+				isProbe.Store(true)
+				assert.NoError(t, w.ProbeAllShards(time.Now().Add(time.Second)))
+				isProbe.Store(false)
+			}
+		}()
 		m := c.Map()
 		isStuck := func(id int) bool { return m.Shards[m.ShardOf(lset(id))].View.Primary == "n1" }
 		burst := slices.DeleteFunc(span(0, 3*burstSeries), func(id int) bool { return !isStuck(id) })
