@@ -11,10 +11,6 @@ Models that tested the fixes left these. None has a test yet.
 | A lone deletion can get 503, "another deletion came first", if a shard fails over meanwhile. | Seen once in a test. It probably met its own first try. |
 | `TestNoPanelLeavesItsSummaryWhileAHotShardsKeepersChange` can fail on a crowded machine. | Once, at a load of 200 on 32 cores, four nodes did not divide the summaries in time. A node under a tenth of a core is never hot, which may be why. |
 | The recorder's scenario `flood-storm` reports violations on a loaded machine. | 6 in one run, none in another, and 28 at a load of nearly 800. Some were queries that missed again after their first hit. |
-| Recording rules can be minutes behind when a run with overlapping faults ends. | Up to five minutes, in most such runs. Whether the wait for senders allows that was not checked. |
-| A leader whose disk hangs just after it was full may be replaced late. | After 22 s, once, with 13 failed writes. |
-| Live rules with long ranges may count a history twice if it has external labels. | 4.86 million for 2.59 in one of kube-prometheus' rules. |
 | If a look at all of `up` passes a query limit, small rules may stay held after an outage. | Read. |
 | Many long deletions at once may take a gateway past its memory. | 48 took one of 512 MiB to 984, before deletions were sent in parts. |
-| `restore --check` passes a truncated object under `owners/`. | Seen once. A takeover still worked. |
 | A roll may still wait for summaries that never answered. | 1 of 3 nodes had restarted after 120 s, once, on a crowded machine. |

@@ -41,6 +41,13 @@ func Check(ctx context.Context, url string) (cluster.Origin, error) {
 	for _, key := range unreadable {
 		damage = append(damage, key+" is damaged")
 	}
+	owner, err := chain.DamagedOwner(ctx, s)
+	if err != nil {
+		return origin, err
+	}
+	if owner != "" {
+		damage = append(damage, owner+" is damaged")
+	}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(checksAtOnce)
 	for _, m := range manifests {

@@ -21,3 +21,11 @@ It stays until enough of them to hold an election have done so, for up to 20 s. 
 In one history the write ends after 3 s, and in the other never. At 2 s every member has seen the same in both, and a longer wait would take a hung disk's 4.3 s past the target of 5. `TestKnownALeadersLoneStallCostsAnElection`.
 
 **Tests.** `TestALeaderStaysThroughAStallIfAFollowerHasThemToo`, `TestAFollowersStallCountsForMinutesAmongPromptWrites` and `TestALeaderThatHasSteppedAsideStaysSoUntilItsWriteEnds`.
+
+## A hang that has healed
+
+Open. The model that tested the core measured the cost above. A follower's disk hung for 12 s and healed, and 30 or 100 s later the leader's hung.
+Writes stopped for 23 to 25 s, against 5.8 s with no first fault. Under 0.4.0 they stop for the whole hang.
+
+No fix was tried. Going by the promptest follower would mend it. But disks that stall one at a time, as in this bug, would then cost more elections until each had stalled.
+`TestKnownOneFollowersHealedHangKeepsAHungLeader`.

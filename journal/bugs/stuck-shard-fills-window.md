@@ -13,3 +13,6 @@
 **Cost.** The first writes to a stuck shard still hold the window for 7.5 s. Saturated nodes can have two lanes of series under way in place of one; the first scrapes were not measured again. A shard that returns shares the second lane with those still stuck until its first commit. Each commit has one more atomic load, and a map lookup while a shard is silent.
 
 **Tests.** `TestRetriesForAStuckShardWhoseNodesLookUpTakeNoRoomOfSoundShards` shows the bug. `TestSilentShardsGetABoundedNumberOfNewSeries` guards the bound.
+
+**A gap in that fix,** found by the model that tested the core. A shard with no room still commits the empty entries with which rules probe it, and any commit ended its silence.
+With one rule loaded, 22 of 35 writes to a sound shard took over 2 s. Only a commit of samples or metadata counts now. `TestAStuckShardThatTakesProbesStaysOutOfTheRoomOfSoundShards`.

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
 )
 
 const ownersFolder = "owners/"
@@ -56,6 +57,19 @@ func Ownership(ctx context.Context, s object.Store, clusterName string) (Owner, 
 		return Owner{}, ErrUnclaimed
 	}
 	return requireOwner(ctx, s, Owner{clusterName, highest(listed)})
+}
+
+// DamagedOwner returns the key of a prefix's last owner if that cannot be decoded, and otherwise "".
+func DamagedOwner(ctx context.Context, s object.Store) (key string, _ error) {
+	listed, err := listNumbered(ctx, s, ownersFolder)
+	if err != nil || len(listed) == 0 {
+		return "", err
+	}
+	key = numbered(ownersFolder, highest(listed))
+	if err := read(ctx, s, key, ownerMagic, new(Owner)); !errors.Is(err, wire.ErrMalformed) {
+		return "", err
+	}
+	return key, nil
 }
 
 func requireOwner(ctx context.Context, s object.Store, want Owner) (owner Owner, _ error) {

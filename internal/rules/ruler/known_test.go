@@ -118,3 +118,15 @@ func TestKnownAnEditOfTheIntervalDropsWhatIsOwed(t *testing.T) {
 		knownbug.Open(t, "edit-of-interval-drops-owed", dropped)
 	})
 }
+
+func TestKnownARuleThatMovesHereCountsItsLabelledHistoryTwice(t *testing.T) {
+	scenario(t, `{record: n, expr: vector(100)}`, func(t *testing.T, g *gateway) {
+		g.send("n", 100, -10*time.Minute, 0) // as a Prometheus with the external label owner has sent it
+		time.Sleep(time.Minute)
+		var doubled error
+		if g.isLive("sum(avg_over_time(n[1h])) == 200") {
+			doubled = errors.New("a range has both the old series and the new")
+		}
+		knownbug.Open(t, "moved-rules-count-history-twice", doubled)
+	})
+}

@@ -128,3 +128,22 @@ func TestKnownALeadersLoneStallCostsAnElection(t *testing.T) {
 	}
 	knownbug.Open(t, "slow-controller-disks-depose-leaders", broken)
 }
+
+func TestKnownOneFollowersHealedHangKeepsAHungLeader(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		leader := new(Group)
+		healed := &Group{disk: &timedDisk{written: make(chan struct{}, 1)}, guard: new(guardedDisk)}
+		healed.disk.note(time.Now().Add(-12 * time.Second))
+		for range 100 {
+			time.Sleep(time.Second)
+			healed.disk.note(time.Now())
+			leader.othersLongestWrite(healed.longestWrite())
+			leader.othersLongestWrite(0)
+		}
+		var broken error
+		if leader.patience() > stalledAfter {
+			broken = errors.New("the leader would wait for its disk, though both others are prompt")
+		}
+		knownbug.Open(t, "slow-controller-disks-depose-leaders", broken)
+	})
+}
