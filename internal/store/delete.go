@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ const preparedFor = 10 * time.Minute
 
 // rewrite is the files that have been made for one deletion.
 type rewrite struct {
-	entry     string
+	entry     [sha256.Size]byte   // a hash, since it may be long, and every shard may have it
 	selectors [][]*labels.Matcher // which pass over the metrics that were hidden
 	until     time.Time
 	keys      []segment.Key     // whose samples the files are without
@@ -164,10 +165,10 @@ func keysWhere(sel *Selection, picks func(*Series) bool) (keys []segment.Key, er
 // rewriteFiles completes sh.rewrite for the present files. The caller holds compacting.
 func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.Removal) error {
 	d.ID = 0 // a request that is made again goes on with the last one's files
-	entry := d.Append(nil)
-	if sh.rewrite == nil || sh.rewrite.entry != string(entry) {
+	entry := sha256.Sum256(d.Append(nil))
+	if sh.rewrite == nil || sh.rewrite.entry != entry {
 		sh.discardRewrite()
-		sh.rewrite = &rewrite{entry: string(entry), selectors: d.Selectors, files: map[*file]spooled{}}
+		sh.rewrite = &rewrite{entry: entry, selectors: d.Selectors, files: map[*file]spooled{}}
 	}
 	defer func() { sh.rewrite.until = time.Now().Add(preparedFor) }()
 	files, _, err := sh.view()

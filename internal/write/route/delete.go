@@ -188,8 +188,6 @@ func (e *erasure) refence(id cluster.ShardID, o *batch.Outcome) {
 
 // commitSome sends each primary one frame.
 func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
-	ctx, cancel := context.WithTimeout(ctx, w.cfg.Timeout/3) // a primary may be paused
-	defer cancel()
 	m, frames, removals := w.cfg.Source.Map(), map[cluster.ID]batch.Frame{}, map[cluster.ID]int{}
 	for id, entry := range e.left { // in any order, so that shards which are stuck do not keep out the rest
 		node := m.Shards[id].View.Primary
@@ -280,6 +278,7 @@ func entriesPerCall(f batch.Frame) int {
 }
 
 // callNodes sends each node its frame, a part at a time if it is large, and passes on the outcomes one at a time.
+// A node that fails a write, or has no room, is spared the rest of its frame.
 func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Method, began time.Time, frames map[cluster.ID]batch.Frame,
 	outcome func(cluster.ID, batch.Frame, []byte, error),
 ) {
@@ -289,25 +288,34 @@ func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Metho
 	)
 	for node, f := range frames {
 		calls.Go(func() {
-			var err error
 			for part := range slices.Chunk(f, entriesPerCall(f)) {
-				var reply []byte
-				if fault.KindOf(err) != fault.KindLimit { // A node that has no room is spared the rest.
-					err = ctx.Err()
-				}
-				if err == nil && method == batch.WriteMethod {
-					err = w.addTicket(ctx, m.Members[node], part, began)
-				}
-				if err == nil {
-					reply, err = w.callNode(ctx, m.Members[node], method, part)
-				}
+				reply, err := w.callWithPart(ctx, m.Members[node], method, part, began)
 				mu.Lock()
 				outcome(node, part, reply, err)
 				mu.Unlock()
+				if err != nil && (method == batch.WriteMethod || fault.KindOf(err) == fault.KindLimit) {
+					return
+				}
 			}
 		})
 	}
 	calls.Wait()
+}
+
+// callWithPart gives each write a timeout of its own. One that is cut short may still commit, and its entries' next try would take it for another deletion.
+func (w *Writer) callWithPart(ctx context.Context, to cluster.Member, method rpc.Method, part batch.Frame, began time.Time) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if method != batch.WriteMethod {
+		return w.callNode(ctx, to, method, part)
+	}
+	ctx, cancel := context.WithTimeout(ctx, w.cfg.Timeout/3) // a primary may be paused
+	defer cancel()
+	if err := w.addTicket(ctx, to, part, began); err != nil {
+		return nil, err
+	}
+	return w.callNode(ctx, to, method, part)
 }
 
 // addTicket limits the time in which a frame can take effect. One that is delayed would delete what was written meanwhile.

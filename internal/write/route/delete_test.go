@@ -96,3 +96,15 @@ func TestALongDeletionComesToANodeInSmallFrames(t *testing.T) {
 		require.GreaterOrEqual(t, c.entries, len(c.Map().Shards))
 	})
 }
+
+// Each frame takes 2 s, and all of a node's take far longer than one call may.
+func TestALongDeletionSendsNoEntryTwice(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := &weighedFrames{slowDisks: slowDisks{Cluster: routetest.New(3)}}
+		w := route.New(route.Config{Source: c, Pool: c})
+		defer w.Close()
+		user := labels.MustNewMatcher(labels.MatchEqual, "user", strings.Repeat("u", 200<<10))
+		require.NoError(t, w.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{{user}}}))
+		require.Equal(t, len(c.Map().Shards), c.entries, "an entry that is sent again meets its own first try, as if another deletion had come first")
+	})
+}

@@ -131,8 +131,6 @@ func (r *receipt) fill(reached shardPositions) bool {
 
 // logNothing sends an empty entry to some shards. It sets the positions of those that commit it, and witnesses them.
 func (w *Writer) logNothing(at shardPositions) {
-	ctx, cancel := context.WithTimeout(w.ctx, w.cfg.Timeout/3) // a primary may be paused
-	defer cancel()
 	defer w.witness.keep()
 	m, since, frames := w.cfg.Source.Map(), w.Arrived(), map[cluster.ID]batch.Frame{}
 	empty := new(batch.Builder).Append(nil)
@@ -140,7 +138,7 @@ func (w *Writer) logNothing(at shardPositions) {
 		node := m.Shards[id].View.Primary
 		frames[node] = append(frames[node], batch.Entry{Shard: id, Fence: since.fences.of(id), Data: empty})
 	}
-	w.callNodes(ctx, m, batch.WriteMethod, since.at, frames, func(_ cluster.ID, f batch.Frame, data []byte, err error) {
+	w.callNodes(w.ctx, m, batch.WriteMethod, since.at, frames, func(_ cluster.ID, f batch.Frame, data []byte, err error) {
 		var reply batch.Reply
 		if err != nil || reply.Decode(data) != nil || len(reply) != len(f) {
 			return
