@@ -70,3 +70,11 @@ func TestASupplementHoldsAnOldShardBackUntilItHasRepeatedTheDeletion(t *testing.
 	require.True(t, isFormer(cluster.Position{Epoch: 2, Index: 2}, 6), "this log is from before the repeat")
 	require.False(t, isFormer(cluster.Position{Epoch: 7, Index: 9}, 9), "this one has it, and perhaps later writes")
 }
+
+func TestAStoredSupplementOpens(t *testing.T) {
+	r, err := readReceipt("testdata/supplement", supplementName("5_A.deletion"))
+	require.NoError(t, err)
+	require.Len(t, r.Pieces, 1)
+	require.Equal(t, shardPositions{0: {Epoch: 1, Index: 10}}, r.Pieces[0].Former)
+	require.True(t, hasPins(r.Pieces[0].Entry))
+}
