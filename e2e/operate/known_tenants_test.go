@@ -84,13 +84,15 @@ func TestKnownLateSeriesPassTheQuotaUntilTheUpgradeIsFinal(t *testing.T) {
 }
 
 // Pod 0 has had its last scrape. Prometheus sends its stale markers two intervals later.
-func TestKnownAReplacedTargetsFirstScrapeNeedsRoomForBoth(t *testing.T) {
+func TestKnownATargetThatHasJustGoneLeavesNoRoomForAnothersGrowth(t *testing.T) {
 	rig.Parallel(t)
-	shop, start := shopWithQuota(t, "--series", fmt.Sprint(seriesPerPod+5)), rig.Now(second)+5*rig.Minute
-	for _, at := range []int64{start, start + rig.Minute} {
-		require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{0}, at, 1)).Code)
+	shop, start := shopWithQuota(t, "--series", fmt.Sprint(2*seriesPerPod)), rig.Now(second)+5*rig.Minute
+	for scrape := range int64(4) {
+		require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{int(scrape % 2)}, start+scrape*30*second, 1)).Code)
 	}
-	reply := finalReply(shop, scrapeOfPods([]int{1}, start+90*second, 1))
-	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{1}, start+150*second, 1)).Code)
+	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{0}, start+120*second, 1)).Code)
+	at := start + 150*second
+	grown := append(scrapeOfPods([]int{1}, at, 1), rig.Series(`more{instance="1",job="api"}`, at, at, 1, func(int) float64 { return 1 }))
+	reply := finalReply(shop, grown)
 	knownbug.Open(t, "label-change-loses-under-quota", errorIf(reply.Code == http.StatusBadRequest, reply.Body))
 }

@@ -152,3 +152,54 @@ func TestTheMarkersOfRefusedSeriesTakeNoRoom(t *testing.T) {
 	}
 	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{4}, now+2*second, 1)).Code)
 }
+
+// Prometheus sends the stale markers of a target that has gone two intervals late, and scrapes a new one at a time of its own.
+func TestANewTargetGetsInWhileAnotherMayHaveGone(t *testing.T) {
+	rig.Parallel(t)
+	c, start := rig.Start(t, rig.Options{Nodes: 1, Gateways: 2}), rig.Now(second)+5*rig.Minute
+	pod := func(n int, seconds int64) []promql.Series { return scrapeOfPods([]int{n}, start+seconds*second, 1) }
+	labelled := func(more string, n int, seconds int64) (all []promql.Series) {
+		for i := range seriesPerPod {
+			at := start + seconds*second
+			all = append(all, rig.Series(fmt.Sprintf(`work{i="%d",instance="%d",job="api",%s}`, i, n, more), at, at, 1, func(int) float64 { return 1 }))
+		}
+		return all
+	}
+	// Each tenant has pod 0 at seconds 0, 60 and 120, and pod 1 ten seconds later.
+	run := func(name string, goOn func(t *testing.T, shop rig.Client, send func(...[]promql.Series))) {
+		t.Run(name, func(t *testing.T) {
+			require.Zero(t, c.Run("tenants", "set", name, "--series", strconv.Itoa(2*seriesPerPod+5)).Code)
+			shop, requests := c.Of(name), 0
+			shop.T = t
+			send := func(scrapes ...[]promql.Series) {
+				for half := range slices.Chunk(slices.Concat(scrapes...), seriesPerPod/2) {
+					requests++
+					reply := finalReply(shop.At(c.Gateways[requests%2].HTTP), half)
+					require.Equal(t, http.StatusNoContent, reply.Code, reply.Body)
+				}
+			}
+			send(pod(0, 0), pod(1, 10), pod(0, 60), pod(1, 70), pod(0, 120), pod(1, 130))
+			goOn(t, shop, send)
+		})
+	}
+	run("replaced", func(_ *testing.T, _ rig.Client, send func(...[]promql.Series)) {
+		send(pod(2, 150), pod(1, 190), pod(2, 210), pod(3, 220), pod(2, 270), pod(3, 280))
+	})
+	run("relabelled", func(_ *testing.T, _ rig.Client, send func(...[]promql.Series)) {
+		send(labelled(`zone="b"`, 0, 150), pod(1, 190), labelled(`zone="b"`, 0, 210))
+	})
+	run("added", func(t *testing.T, shop rig.Client, send func(...[]promql.Series)) {
+		send(pod(2, 150), pod(0, 180), pod(1, 190))
+		var reply rig.Reply
+		rig.Until(t, "the excess is refused", func() bool {
+			reply = shop.TryWrite(pod(2, 210)...)
+			return reply.Code == http.StatusBadRequest
+		})
+		require.Contains(t, reply.Body, "samples rejected: 15;")
+		send(pod(0, 240), pod(1, 250))
+	})
+	run("grown", func(t *testing.T, shop rig.Client, send func(...[]promql.Series)) {
+		send(pod(0, 180))
+		require.Equal(t, http.StatusBadRequest, finalReply(shop, labelled(`user="7"`, 0, 180)).Code, "a target's own growth is refused at once")
+	})
+}

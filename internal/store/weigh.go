@@ -16,6 +16,8 @@ type Scale struct {
 	sh     *Shard
 	past   Past
 	audits bool
+	// replaces says that any series with an interval may have ended since its newest sample.
+	replaces bool
 }
 
 // Weigh calls read with the shard's lock held. The Scale must not be used afterwards.
@@ -26,6 +28,35 @@ func (s Scale) Knowing(past Past) Scale { return Scale{sh: s.sh, past: past} }
 
 // Auditing is Knowing with stricter counts: the active series count as live unless a sample was due, and as active only if proved.
 func (s Scale) Auditing(past Past) Scale { return Scale{sh: s.sh, past: past, audits: true} }
+
+// Replacing is Auditing for the first scrape of a target. Another may have gone for it, which shows only when that misses a scrape.
+// So of the series whose next sample was not yet due, only those with no known interval count as live.
+func (s Scale) Replacing(past Past) Scale {
+	return Scale{sh: s.sh, past: past, audits: true, replaces: true}
+}
+
+// Scraped returns those of some targets whose scrape the time of the Past may be: a series of theirs with an interval is proved or due.
+func (s Scale) Scraped(scope tenant.Scope, targets []tenant.Target) (scraped []tenant.Target) {
+	unseen := make(map[tenant.Target]bool, len(targets))
+	for _, target := range targets {
+		unseen[target] = true
+	}
+	for m := range s.sh.live.metricsIn(scope) {
+		for _, slot := range m.Slots {
+			if len(unseen) == 0 {
+				return scraped
+			}
+			if p := s.past.of(slot); (p != proved && p != due) || s.sh.recalledTimesOf(slot).Gap == 0 {
+				continue
+			}
+			if target, _ := tenant.TargetOf(func(name string) string { return s.sh.live.Value(slot, name) }); unseen[target] {
+				delete(unseen, target)
+				scraped = append(scraped, target)
+			}
+		}
+	}
+	return scraped
+}
 
 // IsLive reports whether a series is among those of MetricSize.Live, or in an audit of MetricSize.Active.
 func (s Scale) IsLive(key segment.Key) bool {
@@ -73,7 +104,8 @@ func (s Scale) count(m *metric, at int64, now time.Time) MetricSize {
 		live, active := v.countsAt(at, now)
 		active = active && s.past.of(slot) != away
 		if s.audits {
-			live = active && s.past.of(slot) != due
+			mayBeReplaced := s.replaces && s.past.of(slot) == expected && v.Gap > 0
+			live = active && s.past.of(slot) != due && !mayBeReplaced
 			active = s.past.of(slot) == proved
 		}
 		if v.Loaded || !live {

@@ -78,6 +78,9 @@ func (q *quotas) Refuse(ctx context.Context, id tenant.ID, quota int64, series [
 	for keys := q.keysOf(series); ; {
 		claim.Keys = keys
 		claim.Markers = onlyMarkers(series, keys)
+		if how.CanWait && q.isMended() { // A rule's results come from no scrape.
+			claim.TargetsOf = func(some []limit.Key) []tenant.Target { return targetsOf(series, among(keys, some)) }
+		}
 		verdict := q.series.Refuse(ctx, claim, q.lateTimes(series, keys))
 		if len(verdict.Refused) == 0 {
 			return route.Admission{AskAgain: among(keys, verdict.Watched)}
@@ -152,6 +155,20 @@ func onlyMarkers(series []route.Newcomer, keys []limit.Key) (found []limit.Key) 
 		}
 	}
 	return found
+}
+
+// targetsOf returns the different targets of the chosen series. A stale marker begins none.
+func targetsOf(series []route.Newcomer, chosen []bool) (targets []tenant.Target) {
+	for i, isChosen := range chosen {
+		if !isChosen || !series[i].HasValue {
+			continue
+		}
+		if target, ok := tenant.TargetOf(series[i].Labels.Get); ok {
+			targets = append(targets, target)
+		}
+	}
+	slices.Sort(targets)
+	return slices.Compact(targets)
 }
 
 // lateTimes returns the time of the first sample of each series that has no recent one.
@@ -255,6 +272,19 @@ func (q *quotas) Audit(ctx context.Context, id tenant.ID, at int64, keys []limit
 	return limit.Audit{Proved: total.Active, Likely: total.Live, Keys: proved}, err
 }
 
+func (q *quotas) LikelyBeside(ctx context.Context, id tenant.ID, at int64, targets []tenant.Target) (likely int64, isNew bool, _ error) {
+	req := shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: at, Audit: true, Targets: targets}
+	replies, err := q.lookUp(ctx, id.Scope(), req, chargeNothing)
+	scraped := map[tenant.Target]bool{}
+	for _, reply := range replies {
+		likely += totalOf(reply.Sizes).Live
+		for _, target := range reply.Targets {
+			scraped[target] = true
+		}
+	}
+	return likely, len(scraped) < len(targets), err
+}
+
 func totalOf(sizes []shardapi.Size) (total shardapi.Size) {
 	for _, size := range sizes {
 		total.Add(size)
@@ -269,14 +299,26 @@ func (q *quotas) Live(ctx context.Context, id tenant.ID, keys []limit.Key) ([]li
 
 // weigh asks the shards about one tenant, or about tenant.All.
 func (q *quotas) weigh(ctx context.Context, scope tenant.Scope, req shardapi.LookupRequest) ([]shardapi.Size, []limit.Key, error) {
-	return q.weighCharging(ctx, scope, req, func(int) error { return nil }) // The replies have a size for each tenant, and some of the request's keys.
+	return q.weighCharging(ctx, scope, req, chargeNothing)
 }
+
+// chargeNothing is for replies that have a size for each tenant, and some of the request's keys or targets.
+func chargeNothing(int) error { return nil }
 
 // weighCharging is weigh for replies that may be large.
 func (q *quotas) weighCharging(ctx context.Context, scope tenant.Scope, req shardapi.LookupRequest, charge func(bytes int) error,
 ) (sizes []shardapi.Size, live []limit.Key, _ error) {
+	replies, err := q.lookUp(ctx, scope, req, charge)
+	for _, reply := range replies {
+		sizes = append(sizes, reply.Sizes...)
+		live = append(live, reply.Keys...)
+	}
+	return shardapi.SumSizes(sizes), live, err
+}
+
+func (q *quotas) lookUp(ctx context.Context, scope tenant.Scope, req shardapi.LookupRequest, charge func(bytes int) error) ([]*shardapi.LookupResponse, error) {
 	if _, _, err := q.shards.Cluster(ctx); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	req.End = q.clock.Now().UnixMilli()
 	req.Keys = slices.Clone(req.Keys)
@@ -290,10 +332,5 @@ func (q *quotas) weighCharging(ctx context.Context, scope tenant.Scope, req shar
 		}
 		req.Shards = slices.Compact(req.Shards)
 	}
-	replies, err := q.shards.Lookup(ctx, req, charge)
-	for _, reply := range replies {
-		sizes = append(sizes, reply.Sizes...)
-		live = append(live, reply.Keys...)
-	}
-	return shardapi.SumSizes(sizes), live, err
+	return q.shards.Lookup(ctx, req, charge)
 }

@@ -109,7 +109,11 @@ func (l *ledger) judge(ctx context.Context, cluster Cluster, c Claim, term uint6
 		l.noteRelief(c)
 	}
 	refused := l.admit(c)
-	l.probation.noteAdmitted(c, without(c.Keys, refused), c.isOfBacklog())
+	basis := noGuess
+	if c.isOfBacklog() {
+		basis = ofEnds
+	}
+	l.probation.noteAdmitted(c, without(c.Keys, refused), basis)
 	if len(refused) == 0 {
 		return Verdict{}
 	}

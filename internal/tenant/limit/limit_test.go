@@ -76,6 +76,11 @@ func (c *shards) Audit(ctx context.Context, id tenant.ID, at int64, keys []Key, 
 	return Audit{Proved: count.Active - c.overdue, Likely: count.Active - c.overdue, Keys: live}, err
 }
 
+// LikelyBeside takes every target for new, and every series for one that it may have replaced.
+func (c *shards) LikelyBeside(context.Context, tenant.ID, int64, []tenant.Target) (int64, bool, error) {
+	return 0, true, nil
+}
+
 func (c *shards) AskHome(ctx context.Context, claim Claim) Verdict {
 	travel()
 	return c.home.Judge(ctx, claim, 1)

@@ -8,7 +8,8 @@ import (
 
 // A series can arrive before the stale marker that has made room for it: senders put a scrape's markers last, and a backlog's requests
 // overtake each other. A sender that is made to wait would never bring the former. So new series get in on probation if they fit
-// without those whose next sample was due. Failing that, a tenant with a backlog waits before anything is refused for good.
+// without those whose next sample was due. A new target's need only fit beside those that surely go on, since it may have replaced
+// any other. Failing that, a tenant with a backlog waits before anything is refused for good.
 
 const (
 	// overtakenFor outlasts the minute for which vmagent backs off, and crossedFor requests that are under way together.
@@ -50,11 +51,11 @@ func (l *ledger) mayBeInDoubt(c Claim) bool {
 // giveBenefitOfDoubt takes a claim for some of whose series a fresh count has no room. It returns false if they are over the quota.
 func (l *ledger) giveBenefitOfDoubt(ctx context.Context, cluster Cluster, c Claim, refused []Key) (_ Verdict, isInDoubt bool) {
 	later := Verdict{Refused: refused, ForNow: true}
-	audit, err := cluster.Audit(ctx, c.Tenant, cmp.Or(c.At, c.Newest), nil, l.mayHaveBacklog())
+	likely, basis, err := l.likelyToGoOn(ctx, cluster, c)
 	if err != nil {
 		return later, true
 	}
-	room := min(c.Quota-audit.Likely, livePerActive*c.Quota-l.counted.Live)
+	room := min(c.Quota-likely, livePerActive*c.Quota-l.counted.Live)
 	excess := int64(len(refused))
 	if excess+l.uncountedOf(c) > room {
 		return later, l.awaitsOvertaken(c, refused)
@@ -69,8 +70,22 @@ func (l *ledger) giveBenefitOfDoubt(ctx context.Context, cluster Cluster, c Clai
 	for _, k := range refused {
 		l.letIn(c, k, now)
 	}
-	l.probation.noteAdmitted(c, refused, true)
+	l.probation.noteAdmitted(c, refused, basis)
 	return Verdict{}, true
+}
+
+// likelyToGoOn returns how many series hold their places against a claim. The target of an evicted series is not new.
+func (l *ledger) likelyToGoOn(ctx context.Context, cluster Cluster, c Claim) (int64, guess, error) {
+	at := cmp.Or(c.At, c.Newest)
+	audit, err := cluster.Audit(ctx, c.Tenant, at, nil, l.mayHaveBacklog())
+	if err != nil || len(c.Targets) == 0 || len(l.probation.evicted(c.Keys)) > 0 {
+		return audit.Likely, ofEnds, err
+	}
+	likely, isNew, err := cluster.LikelyBeside(ctx, c.Tenant, at, c.Targets)
+	if !isNew {
+		return audit.Likely, ofEnds, err
+	}
+	return min(likely, audit.Likely), ofReplacement, err
 }
 
 // mayHaveBacklog may also be true of a few series that always lag, but only just after they have begun.

@@ -34,12 +34,24 @@ type probation struct {
 	admissions int64 // how many probations have begun
 }
 
+// A guess is why a series was thought to fit.
+type guess uint8
+
+const (
+	noGuess guess = iota
+	ofEnds        // it has ended before others began, or those have before it
+	// ofReplacement is that its target has replaced another. The two often overlap for a moment, as when the replicas of a pair
+	// learn of it in turn. So its eviction is no sign of an excess that lasts.
+	ofReplacement
+)
+
 type standing struct {
 	until time.Time
 	// paidUpTo is the time of samples up to which an eviction has made up for the series, or stillEvicted.
 	paidUpTo int64
 	number   int64 // among the admissions
 	quota    int64 // under which it got in
+	basis    guess
 }
 
 const stillEvicted = math.MaxInt64
@@ -84,19 +96,19 @@ func (p *probation) find(keys []Key, matches func(standing) bool) (found []Key) 
 }
 
 // noteAdmitted takes those series of a claim that have found room.
-func (p *probation) noteAdmitted(c Claim, admitted []Key, onGuess bool) {
+func (p *probation) noteAdmitted(c Claim, admitted []Key, basis guess) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
 	begin := func(k Key, paidUpTo int64) {
 		p.admissions++
-		p.series[k] = standing{until: now.Add(onProbationFor), paidUpTo: paidUpTo, number: p.admissions, quota: c.Quota}
+		p.series[k] = standing{until: now.Add(onProbationFor), paidUpTo: paidUpTo, number: p.admissions, quota: c.Quota, basis: basis}
 	}
 	for _, k := range admitted {
 		switch {
 		case p.series[k].paidUpTo == stillEvicted:
 			begin(k, c.Newest)
-		case onGuess:
+		case basis != noGuess:
 			p.guessedFor = c.Newest
 			begin(k, 0)
 		}
@@ -174,8 +186,10 @@ func (p *probation) evict(audit Audit, quota, at, admissions int64) {
 			continue
 		}
 		active--
-		p.evictedAt = time.Now()
-		p.series[k] = standing{until: p.evictedAt.Add(retiresWithin), paidUpTo: stillEvicted}
+		if p.series[k].basis != ofReplacement {
+			p.evictedAt = time.Now()
+		}
+		p.series[k] = standing{until: time.Now().Add(retiresWithin), paidUpTo: stillEvicted}
 	}
 }
 

@@ -2,6 +2,7 @@ package limit
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -191,5 +192,22 @@ func TestTheBenefitOfDoubtReturnsOnceAfterARunaway(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		c.change(func() { c.overdue, c.ended = 7, 10 })
 		require.Equal(t, 4, c.write(t, 10, 20, 7))
+	})
+}
+
+func TestAnOverlapOfTwoTargetsIsRefusedAndCostsTheNextNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, added := newShards(), keysFrom(7, 7)
+		scrape := func(keys []Key) Verdict {
+			return c.home.Refuse(t.Context(), Claim{Quota: 10, Newest: time.Now().UnixMilli(), Targets: []tenant.Target{1}, Keys: keys}, nil)
+		}
+		require.Zero(t, c.write(t, 10, 0, 7))
+		require.Empty(t, scrape(added).Refused)
+		c.change(func() { maps.Copy(c.live, SetOf(added)) })
+		require.Empty(t, scrape(added).Refused)
+		time.Sleep(15 * time.Second)
+		require.Len(t, scrape(added).Refused, 4, "both went on")
+
+		require.Empty(t, scrape(keysFrom(14, 7)).Refused)
 	})
 }

@@ -41,8 +41,11 @@ type Claim struct {
 	// Early says that the request's other samples are not stored yet, and that it will ask again once they are.
 	Early bool `json:"early,omitempty"`
 	// OfMarkers only asks which of the series, which have nothing but stale markers, must not claim room.
-	OfMarkers bool  `json:"of_markers,omitempty"`
-	Keys      []Key `json:"-"`
+	OfMarkers bool `json:"of_markers,omitempty"`
+	// Targets are those of the series. Series.Refuse gets them from TargetsOf, if that is set, once the series are known to be new.
+	Targets   []tenant.Target             `json:"targets,omitempty"`
+	TargetsOf func([]Key) []tenant.Target `json:"-"`
+	Keys      []Key                       `json:"-"`
 	// Markers are those of Keys that have nothing but stale markers. Only Series.Refuse uses them.
 	Markers []Key `json:"-"`
 }
@@ -81,6 +84,9 @@ type Cluster interface {
 	Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error)
 	// Audit reads the series that have samples after a time. If thorough it reads all, since theirs may have come out of order.
 	Audit(ctx context.Context, id tenant.ID, at int64, keys []Key, thorough bool) (Audit, error)
+	// LikelyBeside is Audit.Likely without the series that one of some targets may have replaced. It holds only if isNew, which says
+	// that the time is not that of a scrape which one of them was expected to have.
+	LikelyBeside(ctx context.Context, id tenant.ID, at int64, targets []tenant.Target) (likely int64, isNew bool, _ error)
 	// AskHome passes a claim to Series.Judge of the tenant's home gateway.
 	AskHome(context.Context, Claim) Verdict
 }
@@ -128,6 +134,9 @@ func (s *Series) Refuse(ctx context.Context, c Claim, lateAt map[Key]int64) (ver
 	for span := int64(0); len(rest) > 0; {
 		n := sort.Search(len(rest), func(i int) bool { return timeOf(rest[i])-span > timeOf(rest[0]) })
 		c.New, c.At, c.Keys, rest = true, lateAt[rest[0]], rest[:n], rest[n:]
+		if c.TargetsOf != nil {
+			c.Targets = c.TargetsOf(c.Keys)
+		}
 		part := s.Cluster.AskHome(ctx, c)
 		verdict.Refused = append(verdict.Refused, part.Refused...)
 		verdict.Watched = append(verdict.Watched, part.Watched...)

@@ -19,11 +19,12 @@ func scopeOf(req *shardapi.LookupRequest) tenant.Scope {
 	return tenant.All
 }
 
-// weigh fills in the Keys, Sizes and Shards of a response.
+// weigh fills in the Keys, Sizes, Targets and Shards of a response.
 func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardapi.LookupResponse) error {
 	type ofShard struct {
-		keys  []shardapi.SeriesKey
-		sizes []shardapi.Size
+		keys    []shardapi.SeriesKey
+		sizes   []shardapi.Size
+		targets []tenant.Target
 	}
 	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(ctx context.Context, dst []ofShard, src *source, _ []store.Series) ([]ofShard, error) {
@@ -33,9 +34,13 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 			}
 			var found ofShard
 			src.Weigh(func(scale store.Scale) {
-				if req.Audit {
+				switch {
+				case len(req.Targets) > 0:
+					scale = scale.Replacing(past)
+					found.targets = scale.Scraped(scopeOf(req), req.Targets)
+				case req.Audit:
 					scale = scale.Auditing(past)
-				} else {
+				default:
 					scale = scale.Knowing(past)
 				}
 				for _, k := range req.KeysOn(src.attest.ID) {
@@ -56,6 +61,7 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 	for _, found := range all {
 		resp.Keys = append(resp.Keys, found.keys...)
 		resp.Sizes = append(resp.Sizes, found.sizes...)
+		resp.Targets = append(resp.Targets, found.targets...)
 	}
 	resp.Sizes = shardapi.SumSizes(resp.Sizes)
 	resp.Shards = attests
