@@ -12,11 +12,38 @@
 The request's other samples are stored first, so growth within one request is still refused at once. A tenant whose excess is proved, or has lasted for three minutes, gets no such benefit.
 
 **A replaced target.** The finder's `--rollout` lost 7,015 samples in two scrapes, also with the first form of the fix, in which any 400 ended the benefit. Hence the three minutes.
-The new target's first scrape still gets 400 if it comes before the old one's next was due. Both then have series at that time, in Prometheus too, so the tenant is over its quota.
-Letting in all that is not proved to be over would save that scrape. But then almost any excess would get in for an interval or two, so it was not done.
-That stays open, since the old target's samples have stopped, and only series whose samples come are promised to count. Until its next scrape is due, a target that has gone looks like one that stays.
-`TestKnownAReplacedTargetsFirstScrapeNeedsRoomForBoth` shows it.
 
 **Cost.** Real growth can pass the quota for a scrape or two. A refusal takes one more look-up in those three minutes. The fix needs feature level 2.
 
 **Tests.** `TestALabelChangeWhoseMarkersComeLastLosesNothing`, `TestSuccessorsGetInBeforeTheMarkersOfSeriesThatAreDue`, `TestOnlyAnExcessThatLastsEndsTheBenefitOfDoubt`.
+
+## A replaced target's first scrape
+
+It still got 400 if it came before the old target's next scrape was due.
+
+**No rule is exact.** Take two histories: in one the old target has gone, and in the other it stays. The sender's requests are the same up to the new target's first scrape, and a sender with one queue sends no more until that has a final reply.
+The quota asks for 204 in the first and 400 in the second. So either samples are lost below the quota, or an added target passes it for a while. The second is the lesser harm.
+
+**What was tried.** A Prometheus scraped three targets of 100 series every 10 s, for each of eight tenants with a quota of 330. All three were replaced in turn. For eight more tenants, one target tripled.
+
+| rule | replaced: tenants that lost samples | tripled: tenants that passed the quota |
+|---|---|---|
+| before | 7 | 2, for a scrape or so |
+| 503 for 22 s | 4 | 8, and still at the end. The held sender's series seemed to have ended |
+| any series with an interval may have ended | 0 | 8, for a scrape or two |
+| only for a new target (chosen) | 0 | 2, as before |
+
+**Fix.** A claim names its series' targets, by `job` and `instance`. A target is new if none of its series with an interval is proved or due at the claim's time. That also holds after its other labels change, since Prometheus then scrapes it at another time.
+A new target gets in on probation if it fits beside the series that are proved or have no known interval.
+
+**A wrong first form.** Any eviction ended the benefit of doubt. But a pair's replicas learn of a replacement in turn, so the targets do overlap for a moment, and the next replacements then lost more than before.
+With one replica 5 s late, 32 tenants lost 8,840 samples before the fix, and 10,795 with that form. A new target's eviction now ends nothing. They then lost 1,155, all in tenants whose targets had overlapped.
+
+**Cost.** An added target can take a tenant to twice its quota. It was cut back after two to four scrapes' worth. Targets that each last for only a scrape or two can keep a tenant there. A claim in doubt takes one more look-up, with two new fields of level 2.
+
+**Tests.** `TestANewTargetGetsInWhileAnotherMayHaveGone`, `TestAnOverlapOfTwoTargetsIsRefusedAndCostsTheNextNothing`.
+
+## Still open
+
+Until its next scrape was due, a target that has gone holds its room against the growth of one that stays. A relabelled target is taken for one that stays if other series with its `job` and `instance`, such as a rule's, are due just then.
+The table's third rule mends that, but lets every runaway in. `TestKnownATargetThatHasJustGoneLeavesNoRoomForAnothersGrowth`.
