@@ -76,17 +76,19 @@ type queue struct {
 }
 
 // pop takes the worker whose turn it is. A flood keeps hundreds of small jobs waiting, and an equal share beside those would take a
-// large one minutes. So the oldest job gets every third turn, once it is older than settle.
+// large one minutes. So the oldest job gets every third turn, once it is older than settle. A turn may last far longer than
+// it should, so that is only once the others have worked for as long as its last one took.
 func (q *queue) pop() *Worker {
 	w := q.first()
 	q.tenantClock = max(q.tenantClock, w.job.part.served)
 	q.turns++
 	if q.turns%3 == 0 {
-		if oldest := q.oldestLike(w); q.noted.Sub(oldest.job.began) > settle {
+		if oldest := q.oldestLike(w); q.noted.Sub(oldest.job.began) > settle && q.worked >= oldest.evenAt {
 			w = oldest
 		}
 	}
 	q.remove(w)
+	w.evenAt = q.worked
 	return w
 }
 
@@ -206,6 +208,7 @@ func (c *Cores) chargeLocked(w *Worker, worked time.Duration) {
 	q.share = q.share + worked/weight
 	q.served = q.served + worked/time.Duration(max(q.jobs, 1))
 	q.worked += worked
+	w.evenAt += 2 * worked
 	w.job.part.served += worked
 	if q.noted.Sub(q.idle) > settle && 2*(w.end-w.job.start)*time.Duration(q.jobs) < q.left {
 		worked /= 2 // A small job passes the backlog and does not clear it, and by now more of its kind are likely to come.

@@ -342,6 +342,29 @@ func TestEqualJobsEndOneAfterAnother(t *testing.T) {
 	})
 }
 
+// One value can take a slow matcher hundreds of turns.
+func TestAnOldJobWithLongTurnsLeavesAnotherHalfOfTheCore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := simulated(1)
+		c.idle = func() int { return 0 } // It computes, so nobody stands in for it.
+		ctx, cancel := context.WithCancel(t.Context())
+		var old sync.WaitGroup
+		defer old.Wait()
+		defer cancel()
+		old.Go(func() {
+			w := c.Begin(WarmUp)
+			defer w.End()
+			for ctx.Err() == nil && w.Wait(ctx) == nil {
+				time.Sleep(60 * ms)
+			}
+		})
+		time.Sleep(2 * settle)
+		began := time.Now()
+		work(ctx, c, WarmUp, time.Second)
+		require.Less(t, time.Since(began), 3100*ms, "a second for which the old job goes first, and two at half of the core")
+	})
+}
+
 func TestAWorkerThatBlocksInItsTurnDoesNotKeepTheCore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, unlocked := simulated(1), make(chan struct{})

@@ -44,6 +44,7 @@ type Worker struct {
 	// These are guarded by the lock of cores.
 	running bool
 	end     time.Duration
+	evenAt  time.Duration // the queue's worked at which the others will have matched its last turn
 	granted chan struct{}
 }
 
