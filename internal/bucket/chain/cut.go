@@ -2,6 +2,8 @@ package chain
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 
 	"harborline.example/tidemark/internal/bucket/object"
@@ -106,11 +108,11 @@ func ReadCut(ctx context.Context, s object.Store, skipDamaged bool) (*Cut, error
 		return err
 	}
 	// A head may rest on others that were written after they had been read here. Another pass finds those.
-	for range readPasses {
+	for pass := range readPasses {
 		if err := eachShard(ctx, shards, readHeads); err != nil {
 			return nil, err
 		}
-		if err = cut.stepBack(ctx, s); err == nil {
+		if err = cut.stepBack(ctx, s, skipDamaged && pass == readPasses-1); err == nil {
 			return cut, cut.summarize()
 		}
 	}
@@ -157,8 +159,9 @@ func (c *Chain) errUnsaved() error {
 	return fault.Invalid("the bucket holds no whole backup: there is no manifest in %s", manifestsOf(c.id))
 }
 
-// stepBack replaces manifests by earlier ones until every grid has all its copies.
-func (cut *Cut) stepBack(ctx context.Context, s object.Store) error {
+// stepBack replaces manifests by earlier ones until every grid has all its copies. pastSettled is for when heads may have been
+// passed over, since a manifest may have settled on one of those.
+func (cut *Cut) stepBack(ctx context.Context, s object.Store, pastSettled bool) error {
 	for changed := true; changed; {
 		changed = false
 		for _, m := range cut.Manifests {
@@ -166,11 +169,14 @@ func (cut *Cut) stepBack(ctx context.Context, s object.Store) error {
 			if i < 0 {
 				continue
 			}
-			if len(m.Awaits) == 0 || m.Number == 1 {
-				return fault.Invalid("the bucket holds no whole backup: some shards of the metric %s were saved before it moved to them", m.Grids[i].Metric)
+			noCut := fault.Invalid("the bucket holds no whole backup: some shards of the metric %s were saved before it moved to them", m.Grids[i].Metric)
+			if (len(m.Awaits) == 0 && !pastSettled) || m.Number == 1 {
+				return noCut
 			}
 			earlier, err := New(s, m.Shard).Read(ctx, m.Number-1)
-			if err != nil {
+			if errors.Is(err, fs.ErrNotExist) {
+				return noCut
+			} else if err != nil {
 				return err
 			}
 			cut.Manifests[m.Shard] = earlier

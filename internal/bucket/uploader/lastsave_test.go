@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
@@ -157,13 +158,19 @@ func TestALossWaitsForAnUnreadBucketWhereverItIsListed(t *testing.T) {
 	}
 }
 
-func TestAMovedMetricsOldCopyIsFoundInAFormerBucket(t *testing.T) {
-	b := newBuckets(t)
+// gridOfMove takes m from shard 0 to shard 1, in a layout that it makes for that.
+func (b *buckets) gridOfMove() *cluster.Grid {
 	for b.m.Layout.Shards = 2; b.m.Directory().Route(cluster.Whole("m")).Shards[0] != 0; {
 		b.m.Layout.Shards++
 	}
 	g := &cluster.Grid{Metric: "m", Version: cluster.GridVersion{Generation: 1}, Shards: []cluster.ShardID{1}}
 	g.Shape.Bands, g.Shape.Rows = 1, 1
+	return g
+}
+
+func TestAMovedMetricsOldCopyIsFoundInAFormerBucket(t *testing.T) {
+	b := newBuckets(t)
+	g := b.gridOfMove()
 	b.save(nil, b.later)
 	before := b.save(nil, b.first)
 	b.save([]*cluster.Grid{g}, b.present)
@@ -179,4 +186,47 @@ func TestAMovedMetricsOldCopyIsFoundInAFormerBucket(t *testing.T) {
 	require.NoError(t, os.RemoveAll(b.first))
 	_, err = b.u.SavedCopies(t.Context(), b.m, g)
 	require.ErrorContains(t, err, b.first)
+}
+
+// moveAndDamage saves a move of m from shard 0 to shard 1, and damages the only save that has the copy. It returns shard 0's position before.
+func (b *buckets) moveAndDamage() (*cluster.Grid, cluster.Position) {
+	g := b.gridOfMove()
+	others := func(grids ...*cluster.Grid) {
+		for id := cluster.ShardID(1); int(id) < b.m.Layout.Shards; id++ {
+			c := chain.New(b.u.placeAt(b.m.Bucket.URL), id)
+			head, err := c.Head(b.t.Context())
+			require.NoError(b.t, err)
+			_, err = c.Append(b.t.Context(), head, chain.Draft{Cluster: "c", Checkpoint: chain.Checkpoint{Lineage: "c", Grids: grids, Settings: b.m.Settings()}})
+			require.NoError(b.t, err)
+		}
+	}
+	before := b.save(nil, b.present)
+	others()
+	others(g)
+	b.save([]*cluster.Grid{g}, b.present)
+	b.save([]*cluster.Grid{g}, b.present)
+	require.NoError(b.t, cutShort(filepath.Join(b.present, chain.ManifestKey(1, 2))))
+	return g, before
+}
+
+func TestAMovedMetricComesFromItsOldShardIfItsOnlySaveOnTheNewIsDamaged(t *testing.T) {
+	b := newBuckets(t)
+	g, before := b.moveAndDamage()
+	copies, err := b.u.SavedCopies(t.Context(), b.m, g)
+	require.NoError(t, err)
+	require.Len(t, copies, 1)
+	require.Equal(t, before, copies[0].Inventory.Position)
+
+	cut, err := chain.ReadCut(t.Context(), b.u.placeAt(b.m.Bucket.URL), true)
+	require.NoError(t, err)
+	require.Equal(t, before, cut.Manifests[0].Position)
+	require.Empty(t, cut.Grids)
+}
+
+func TestKnownAMovedMetricsOnlySaveIsDamagedAfterTheOldShardsHasGone(t *testing.T) {
+	b := newBuckets(t)
+	b.moveAndDamage()
+	require.NoError(t, os.Remove(filepath.Join(b.present, chain.ManifestKey(0, 1))))
+	_, err := chain.ReadCut(t.Context(), b.u.placeAt(b.m.Bucket.URL), true)
+	knownbug.Open(t, "damaged-head-drops-widened-history", err)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/host"
 )
 
@@ -142,7 +144,7 @@ func (u *Uploader) SavedCopies(ctx context.Context, m *cluster.Map, g *cluster.G
 
 // savedCopies returns a shard's last manifest under each earlier placement of a metric.
 func (u *Uploader) savedCopies(ctx context.Context, m *cluster.Map, id cluster.ShardID, g *cluster.Grid) (copies []host.SavedCopy, _ error) {
-	saves, err := u.savesSinceSettled(ctx, m, id)
+	saves, err := u.savesSinceSettled(ctx, m, id, g)
 	if err != nil {
 		return nil, err
 	}
@@ -168,33 +170,43 @@ func (u *Uploader) savedCopies(ctx context.Context, m *cluster.Map, id cluster.S
 	return copies, nil
 }
 
-// savesSinceSettled returns a shard's saves in all buckets, the latest first, back to where a cut could go.
-func (u *Uploader) savesSinceSettled(ctx context.Context, m *cluster.Map, id cluster.ShardID) (saves []lastSave, _ error) {
+// savesSinceSettled returns a shard's saves in all buckets, the latest first, back to a settled one from before a grid. One that has
+// the grid may have settled on a member's save that has been given up since.
+func (u *Uploader) savesSinceSettled(ctx context.Context, m *cluster.Map, id cluster.ShardID, g *cluster.Grid) (saves []lastSave, _ error) {
 	heads, err := u.lastSaves(ctx, m, id)
 	if err != nil {
 		return nil, err
 	}
-	var settled lastSave
+	hasSettled := func(s lastSave) bool { return s.head != nil && s.head.Settled.Number > 0 }
+	if !slices.ContainsFunc(heads, hasSettled) && heads[0].unread != nil {
+		return nil, heads[0].unread
+	}
+	var oldest lastSave
 	for _, last := range heads {
-		if last.compare(settled) <= 0 {
+		if last.compare(oldest) <= 0 {
 			break
 		}
-		for number := last.head.Number; number >= max(last.head.Settled.Number, 1); number-- {
+		for number := last.head.Number; number > 0; number-- {
 			manifest, err := chain.New(last.place, id).Read(ctx, number)
-			if err != nil {
+			if number < last.head.Settled.Number && errors.Is(err, fs.ErrNotExist) {
+				break
+			} else if number < last.head.Settled.Number && errors.Is(err, wire.ErrMalformed) {
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 			save := lastSave{place: last.place, head: manifest}
+			if save.compare(oldest) < 0 {
+				break
+			}
 			saves = append(saves, save)
-			if number == last.head.Settled.Number && save.compare(settled) > 0 {
-				settled = save
+			if number <= last.head.Settled.Number && cluster.NewDirectory(m.Layout).Learn(manifest.Grids).Lacks(g) {
+				oldest = save
+				break
 			}
 		}
 	}
-	if settled.head == nil && heads[0].unread != nil {
-		return nil, heads[0].unread
-	}
-	saves = slices.DeleteFunc(saves, func(s lastSave) bool { return s.compare(settled) < 0 && s.place != settled.place })
+	saves = slices.DeleteFunc(saves, func(s lastSave) bool { return s.compare(oldest) < 0 && s.place != oldest.place })
 	slices.SortStableFunc(saves, func(a, b lastSave) int { return b.compare(a) })
 	return saves, nil
 }
