@@ -223,6 +223,19 @@ func TestAMovedMetricComesFromItsOldShardIfItsOnlySaveOnTheNewIsDamaged(t *testi
 	require.Empty(t, cut.Grids)
 }
 
+func TestADamagedManifestDoesNotHideAMovedMetricsEarlierSave(t *testing.T) {
+	b := newBuckets(t)
+	g := b.gridOfMove()
+	before := b.save(nil, b.present)
+	b.save([]*cluster.Grid{g}, b.present)
+	b.save([]*cluster.Grid{g}, b.present)
+	require.NoError(t, cutShort(filepath.Join(b.present, chain.ManifestKey(0, 2))))
+	copies, err := b.u.SavedCopies(t.Context(), b.m, g)
+	require.NoError(t, err)
+	require.Len(t, copies, 1)
+	require.Equal(t, before, copies[0].Inventory.Position)
+}
+
 func TestKnownAMovedMetricsOnlySaveIsDamagedAfterTheOldShardsHasGone(t *testing.T) {
 	b := newBuckets(t)
 	b.moveAndDamage()

@@ -190,7 +190,8 @@ func (u *Uploader) savesSinceSettled(ctx context.Context, m *cluster.Map, id clu
 			manifest, err := chain.New(last.place, id).Read(ctx, number)
 			if number < last.head.Settled.Number && errors.Is(err, fs.ErrNotExist) {
 				break
-			} else if number < last.head.Settled.Number && errors.Is(err, wire.ErrMalformed) {
+			} else if errors.Is(err, wire.ErrMalformed) { // The loss has been accepted, and to wait would cost the earlier saves too.
+				u.cfg.Logger.Warn("passing over a damaged manifest in the search for a moved metric", "metric", g.Metric, "err", err)
 				continue
 			} else if err != nil {
 				return nil, err
