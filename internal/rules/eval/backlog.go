@@ -57,7 +57,7 @@ func (b *Backlog) noteRecent(ctx context.Context, p senderProbe, selectors []rul
 		justBehind := func(s ruleset.Selector) string {
 			return fmt.Sprintf("count(%s and %s)", p.silent(s), ruleset.ByName(sampledWithin(s, uncounted)))
 		}
-		if b.Closing.After == p.outage.End || p.check(ctx, justBehind) == nil {
+		if b.Closing.After == p.outage.End || p.checkSilent(ctx, justBehind) == nil {
 			return
 		}
 	}
@@ -110,7 +110,7 @@ func (c *Closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders, 
 		}
 	}
 	for _, selector := range unrecorded {
-		at, err := c.reached(ctx, e, g, selector, s.Now-g.Offset, share)
+		at, err := c.reached(ctx, s.look.sharing(e, selector), g, selector, s.Now-g.Offset, share)
 		if err != nil {
 			return schedule.Span{}, err
 		}
@@ -221,7 +221,7 @@ func (p senderProbe) countSamples(ctx context.Context) (sampleCount, error) {
 	start := max(p.outage.Start, p.outage.End-schedule.MaxBacklog)
 	for _, selector := range slices.Concat(p.selectors, p.recorded) {
 		text := fmt.Sprintf("count(last_over_time(%s[%dms]))", selector, step)
-		value, err := p.Query(ctx, Query{Group: p.group.Key, Text: text, Start: start, End: max(start, c.until), Step: step})
+		value, err := p.look.sharing(p.Evaluator, selector).Query(ctx, Query{Group: p.group.Key, Text: text, Start: start, End: max(start, c.until), Step: step})
 		if err != nil {
 			return c, probeError(err)
 		}

@@ -40,16 +40,20 @@ func (e *Evaluator) trimAtHole(ctx context.Context, task Task, s Senders) (sched
 		return task.Span, nil
 	}
 	floor := floorOf(silence.Since)
-	whole := last
+	whole, until := last, last+maxScrapeInterval
 	for _, selector := range s.Index.Unrecorded(task.Rule) {
 		text := fmt.Sprintf("min by (job) (timestamp(%s) > %.3f)", selector, float64(floor)/1000)
-		value, err := e.Query(ctx, Query{Group: g.Key, Text: text, Start: floor, End: min(last+maxScrapeInterval, s.Now), Step: holeStep})
+		q := Query{Group: g.Key, Text: text, Start: floor, End: min(until, s.Now), Step: holeStep}
+		if s.look != nil && selectsUp(selector) { // The same for rules that have come to different times.
+			q.End = s.Now
+		}
+		value, err := s.look.sharing(e, selector).Query(ctx, q)
 		if Transient(err) {
 			return schedule.Span{}, probeError(err)
 		}
 		jobs, _ := value.(promql.Matrix)
 		for _, job := range jobs {
-			whole = min(whole, firstHole(job.Floats, silence.Since-UsualLag))
+			whole = min(whole, firstHole(job.Floats, silence.Since-UsualLag, until))
 		}
 	}
 	span := g.Grid.Span(task.Span.At(-1), whole+g.Offset, task.Span.N)
@@ -84,12 +88,14 @@ func (p *gapProbe) findHoled(ctx context.Context, at int64) *lackingSeries {
 }
 
 // firstHole returns the time of the sample after which some series of a job first goes without one for much longer than any did
-// up to usualUntil. It is math.MaxInt64 if none does. Each point has the oldest of those series' latest times, in seconds.
-func firstHole(oldest []promql.FPoint, usualUntil int64) int64 {
+// up to usualUntil. It is math.MaxInt64 if none does by until. Each point has the oldest of those series' latest times, in seconds.
+func firstHole(oldest []promql.FPoint, usualUntil, until int64) int64 {
 	usual := int64(-1)
 	for _, p := range oldest {
 		sampledAt := int64(math.Round(p.F * 1000))
 		switch age := p.T - sampledAt; {
+		case p.T > until:
+			return math.MaxInt64
 		case p.T <= usualUntil:
 			usual = max(usual, age)
 		case usual >= 0 && float64(age) > float64(usual)*holeFactor+holeStep:
@@ -100,17 +106,19 @@ func firstHole(oldest []promql.FPoint, usualUntil int64) int64 {
 }
 
 // CountStopped returns how many series of some selectors have no stale marker, and no sample since about the start of a silence.
-func (e *Evaluator) CountStopped(ctx context.Context, g *ruleset.Group, selectors []ruleset.Selector, since, now int64) (int, error) {
+func (e *Evaluator) CountStopped(ctx context.Context, looks *Looks, g *ruleset.Group, selectors []ruleset.Selector, since, now int64) (int, error) {
+	l := looks.next(now) // It need not wait, since the next count makes up for an old answer.
+	since = lookBefore(since)
 	floor, stoppedBy := floorOf(since), since+UsualLag
-	at := min(now, floor+lookback)
-	more, err := e.standIns(ctx, g, selectors, since-UsualLag, map[string]bool{})
+	at := min(l.at, floor+lookback)
+	more, err := e.standIns(ctx, g, selectors, since-UsualLag, l, map[string]bool{})
 	if err != nil {
 		return 0, err
 	}
 	count := 0
 	for _, s := range slices.Concat(selectors, more) {
 		text := fmt.Sprintf("count(timestamp(%s) > %.3f <= %.3f)", s, float64(floor)/1000, float64(stoppedBy)/1000)
-		stopped, err := e.Vector(ctx, Instant(g, text, at))
+		stopped, err := l.sharing(e, s).Vector(ctx, Instant(g, text, at))
 		if err != nil && !Transient(err) { // Some series differ only in the metric's name. This also counts those with a marker.
 			text = fmt.Sprintf("count(%s) - (count(%s) or vector(0))", sampledWithin(s, at-floor), sampledWithin(s, at-stoppedBy))
 			stopped, err = e.Vector(ctx, Instant(g, text, at))

@@ -30,6 +30,9 @@ type Senders struct {
 	HasAlerts bool               // the rule has pending or firing ones
 	Backlog   *Backlog           // the rule's own
 	Silences  []schedule.Silence // of gateways that had senders
+	Looks     *Looks             // the gateway's
+
+	look *look // if Now is the time of one
 }
 
 // senderProbe asks which of a rule's series an outage has held up. A recent sample means that the backlog of its series has
@@ -85,10 +88,14 @@ func (e *Evaluator) Final(ctx context.Context, task Task, s Senders) (schedule.S
 		s.Backlog.wasLive = nil
 		return task.Span, nil
 	}
-	var err error
-	if task.Rule, err = e.watched(ctx, task.Rule, s, heldAt); err != nil {
+	watched, err := e.watched(ctx, task.Rule, s, heldAt)
+	if err == nil && len(watched.Selectors) > len(task.Rule.Selectors) {
+		s, err = s.atLook(ctx)
+	}
+	if err != nil {
 		return schedule.Span{}, err
 	}
+	task.Rule = watched
 	probes := e.finalProbes(task, s)
 	for _, p := range probes {
 		if err := p.checkAll(ctx); err != nil {
@@ -172,7 +179,7 @@ func (p senderProbe) checkAll(ctx context.Context) error {
 	most := p.checkMost(ctx)
 	waiting := most
 	if waiting == nil {
-		waiting = p.check(ctx, func(s ruleset.Selector) string { return fmt.Sprintf("count(%s)", p.silent(s)) })
+		waiting = p.checkSilent(ctx, func(s ruleset.Selector) string { return fmt.Sprintf("count(%s)", p.silent(s)) })
 	}
 	if waiting == nil {
 		waiting = p.checkShared(ctx, 0)
@@ -185,6 +192,21 @@ func (p senderProbe) checkAll(ctx context.Context) error {
 		return cmp.Or(most, err)
 	}
 	return waiting
+}
+
+// checkSilent is check for a query that counts some of the silent series, which brings each series to the gateway.
+// A selector of `up` may be far larger than the rule, so the shards first count whether it can have any.
+func (p senderProbe) checkSilent(ctx context.Context, query func(ruleset.Selector) string) error {
+	p.selectors = slices.DeleteFunc(slices.Clone(p.selectors), func(s ruleset.Selector) bool {
+		if !selectsUp(s) {
+			return false
+		}
+		behind := fmt.Sprintf("count(timestamp(%s) <= %.3f)", s, float64(p.present-recentFor(s, p.outage, p.present))/1000)
+		lapsed := fmt.Sprintf("count(%s) > (count(%s) or vector(0))", sampledWithin(s, p.present-p.before+lookback), sampledWithin(s, lookback))
+		found, err := p.look.sharing(p.Evaluator, s).Vector(ctx, Instant(p.group, behind+" or "+lapsed, p.present))
+		return err == nil && len(found) == 0
+	})
+	return p.check(ctx, query)
 }
 
 // silent returns a query for the series that were live before the outage, have not ended, and may yet get their backlog.
@@ -210,7 +232,7 @@ func endedWithin(s ruleset.Selector, window int64) string {
 // check fails if the query for some selector has a result.
 func (p senderProbe) check(ctx context.Context, query func(ruleset.Selector) string) error {
 	for _, selector := range p.selectors {
-		silent, err := p.Vector(ctx, Instant(p.group, query(selector), p.present))
+		silent, err := p.look.sharing(p.Evaluator, selector).Vector(ctx, Instant(p.group, query(selector), p.present))
 		if err != nil {
 			return probeError(err)
 		}

@@ -73,7 +73,7 @@ func (r *round) addBookmarks(ctx context.Context, t *task) {
 func (r *round) look(ctx context.Context, t *task, b *Bookmark) bool {
 	b.LookAt = r.now + max(eval.UsualLag, (r.now-b.Silence.Since)/20)
 	selectors := r.index().Unrecorded(r.withoutRecorded(t.Rule, b.Silence.Since))
-	stopped, err := r.cfg.CountStopped(ctx, r.group, selectors, b.Silence.Since, r.now)
+	stopped, err := r.cfg.CountStopped(ctx, &r.looks, r.group, selectors, b.Silence.Since, r.now)
 	if err != nil {
 		return false
 	}

@@ -111,6 +111,7 @@ type Ruler struct {
 	syncNow       chan struct{}
 	writes        writeHealth
 	held          heldSenders
+	looks         eval.Looks
 	allowance     allowance
 	pairs         pairWatch
 	decidedSeries int // maxDecidedSeries, but for tests

@@ -127,7 +127,11 @@ func TestAStaleMarkerCountsForAWholeOutage(t *testing.T) {
 
 // sendLoad is send for the load of one pod.
 func (w *world) sendLoad(pod string, v float64, from, to time.Duration) {
-	s := promql.Series{Metric: labels.FromStrings("__name__", "load", "pod", pod)}
+	w.sendOfPod("load", pod, v, from, to)
+}
+
+func (w *world) sendOfPod(metric, pod string, v float64, from, to time.Duration) {
+	s := promql.Series{Metric: labels.FromStrings("__name__", metric, "pod", pod)}
 	for d := from; d < to; d += 5 * time.Second {
 		s.Floats = append(s.Floats, promql.FPoint{T: time.Now().Add(d).UnixMilli(), F: v})
 	}

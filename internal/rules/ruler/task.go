@@ -102,7 +102,7 @@ func (r *round) endStrays(ctx context.Context, t *task) {
 }
 
 func (r *round) senders(t *task) eval.Senders {
-	return eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog, Silences: r.silences}
+	return eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog, Silences: r.silences, Looks: &r.looks}
 }
 
 func (r *round) evaluateRecording(ctx context.Context, t *task) {

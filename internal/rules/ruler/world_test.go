@@ -46,6 +46,7 @@ type world struct {
 	registers register.Table
 	series    map[string]promql.Series
 	sent      []sentAlert
+	queries   []eval.Query
 	gateways  map[string]*gateway
 	level     level.Level
 	faults
@@ -298,6 +299,7 @@ func (g *gateway) ProbeAllShards(time.Time) error {
 func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value, _ error) {
 	grid := leaf.Grid{Start: q.Start, Step: q.Step, N: int((q.End-q.Start)/max(q.Step, 1)) + 1}
 	g.locked(func() { g.nodesDown = g.nodesDown || (g.downFrom != "" && strings.Contains(q.Text, g.downFrom)) })
+	g.locked(func() { g.queries = append(g.queries, q) })
 	err := g.call(func(f faults) (err error) {
 		if g.Hampered(ctx) || (f.refused != "" && strings.Contains(q.Text, f.refused)) {
 			return errDown
