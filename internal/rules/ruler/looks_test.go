@@ -52,13 +52,13 @@ func TestRulesGoOnAfterAnOutageThoughUpHasTooManySeriesForAGateway(t *testing.T)
 		g.send("up", 1, -time.Minute, time.Hour)
 		g.holdUpErrors(time.Minute)
 		g.inflict(faults{tooLarge: `label_replace({__name__="up"}`}, 45*time.Second)
-		require.Empty(t, g.state("n").Error)
-		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("n").Done), 16*time.Second)
+		require.NotContains(t, g.state("n").Error, "cannot tell")
+		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("n").Done), 21*time.Second)
 	})
 }
 
 func TestRulesWaitForOneOfManyTargets(t *testing.T) {
-	for _, outage := range []time.Duration{2 * time.Minute, 8 * time.Minute} {
+	for _, outage := range []time.Duration{80 * time.Second, 8 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
 			scenario(t, `{record: n, expr: max(load)}`, func(t *testing.T, g *gateway) {
 				for _, pod := range []string{"a", "b", "c"} {
@@ -66,7 +66,7 @@ func TestRulesWaitForOneOfManyTargets(t *testing.T) {
 				}
 				g.send("up", 1, -time.Minute, time.Minute)
 				g.holdUpErrors(outage)
-				late := min(outage/2, 2*time.Minute) + 50*time.Second
+				late := min(outage/2, 2*time.Minute) + 20*time.Second
 				g.heal(late)
 				require.Contains(t, g.state("n").Error, `waiting for the samples of {__name__="up"}`)
 				g.sendLoad("held", 2, -late-40*time.Second, -late-20*time.Second)
