@@ -298,6 +298,14 @@ func (r *round) awaitsSuccessor(s removedSeries) bool {
 
 // pause returns how long to wait before the next round.
 func (r *round) pause() time.Duration {
+	pause := r.pauseOfRules()
+	if at, ok := r.next.firstUntold(); ok {
+		pause = min(pause, max(time.UnixMilli(at+tellTime).Sub(r.Now()), retryPause))
+	}
+	return pause
+}
+
+func (r *round) pauseOfRules() time.Duration {
 	now := r.Now()
 	untilNext := time.UnixMilli(r.group.Grid.After(r.now)).Sub(now)
 	behind := slices.ContainsFunc(r.group.Rules, func(rule *ruleset.Rule) bool { return r.group.Grid.After(r.next.Rules[rule.ID].Done) <= r.now })

@@ -50,6 +50,8 @@ type State struct {
 	Parts []part `json:"parts,omitempty"`
 	// Editions needs level.Mended too. Until then only the owner that saw an edit knows them.
 	Editions []Edition `json:"editions,omitempty"`
+	// Told is the time up to which an owner was there to send what Resolved and Earlier had due. It needs level.Mended too.
+	Told int64 `json:"told,omitempty"`
 }
 
 // Timing is when something was last evaluated, and how many seconds that took.
@@ -148,7 +150,7 @@ func (s *State) empty() bool { return len(s.Rules)+len(s.Resolved)+len(s.Removed
 // fittedTo returns a copy that has exactly the rules of g, and reports whether that must be saved.
 // The alerts of a removed rule are resolved at once, and its series end at what would have been its next evaluation.
 func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool) {
-	next = &State{Interval: g.Grid.Interval, Offset: g.Offset, Timing: s.Timing, Rules: make(map[uint64]RuleState, len(g.Rules)), Removed: slices.Clone(s.Removed)}
+	next = &State{Interval: g.Grid.Interval, Offset: g.Offset, Timing: s.Timing, Told: s.Told, Rules: make(map[uint64]RuleState, len(g.Rules)), Removed: slices.Clone(s.Removed)}
 	term := resolvedFor
 	if len(s.Resolved) > manyResolved {
 		term = brieflyResolvedFor

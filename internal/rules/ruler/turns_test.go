@@ -154,3 +154,34 @@ func TestAFiringThatIsFoundAfterwardsGivesItsTimesNoSecondResult(t *testing.T) {
 		require.False(t, g.isLive(`count_over_time(ALERTS{alertname="High"}[1h])`))
 	})
 }
+
+// The only gateway dies at some time while the firings of an outage take their turns, and comes back at once or much later.
+func TestARestartNeitherSkipsNorRepeatsATurn(t *testing.T) {
+	for _, interval := range []string{"10s", "1m"} {
+		for _, down := range []time.Duration{0, 3 * time.Minute} {
+			for after := time.Duration(0); after < 4*time.Minute; after += 31 * time.Second {
+				t.Run(fmt.Sprintf("every %s, down for %s after %s", interval, down, after), func(t *testing.T) {
+					scenario(t, "", func(t *testing.T, g *gateway) {
+						g.load(`groups: [{name: g, interval: ` + interval + `, rules: [{alert: High, expr: errors > 1}]}]`)
+						g.sendMinutes(0, 0, 0, 0, 0, 0, 2, 0, 2, 0)
+						time.Sleep(30 * time.Second)
+						g.inflict(faults{nodesDown: true}, 9*time.Minute)
+						for len(g.notices("High")) == 0 {
+							g.heal(100 * time.Millisecond)
+						}
+						time.Sleep(after)
+						g.kill()
+						time.Sleep(down)
+						g = g.start("a", 0, nil)
+						time.Sleep(8 * time.Minute)
+						want := [][]bool{{false, true, false, true}}
+						if down > 0 && after < time.Minute { // Rules pause after an outage, and no all-clear is sent until they go on.
+							want = append(want, []bool{false, true})
+						}
+						require.Contains(t, want, g.requireEachFiring("High"))
+					})
+				})
+			}
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/mirror"
@@ -140,7 +141,7 @@ func (w *worker) followSaved() bool {
 	}
 	w.base = saved.version
 	if saved.Writer != w.id {
-		w.state = saved.State
+		w.state = saved.resumedAt(w.Now().UnixMilli())
 		w.editions.adopt(w.key, saved.Editions)
 		w.unsaved = false
 		w.hasNoParts = false
@@ -191,6 +192,9 @@ func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 		w.refusals = 0
 	}
 	if r.next.takeTurns(r.now, w.Now().UnixMilli()) {
+		r.changed = true
+	}
+	if w.cfg.Cluster.Level() >= level.Mended && r.next.noteTold(r.now) {
 		r.changed = true
 	}
 	if !r.changed && !w.unsaved {

@@ -1,0 +1,72 @@
+package ruler
+
+import (
+	"cmp"
+	"slices"
+)
+
+// tellTime is how long the notifier may take to send what has become due, in milliseconds.
+const tellTime = 2000
+
+// eachUntold visits the times after State.Told at which a firing or a pause between two begins, with their notices.
+func (s *State) eachUntold(visit func(n *Notice, at *int64)) {
+	if s.Told == 0 {
+		return
+	}
+	each := func(n *Notice, times ...*int64) {
+		for _, at := range times {
+			if *at > s.Told {
+				visit(n, at)
+			}
+		}
+	}
+	for i := range s.Earlier {
+		e := &s.Earlier[i]
+		each(&e.Notice, &e.NoticedAt, &e.From, &e.Ends, &e.Until)
+	}
+	for i := range s.Resolved {
+		n := &s.Resolved[i]
+		each(n, &n.NoticedAt)
+	}
+}
+
+func (s *State) firstUntold() (first int64, ok bool) {
+	s.eachUntold(func(_ *Notice, at *int64) { first = min(cmp.Or(first, *at), *at) })
+	return first, first != 0
+}
+
+// noteTold sets State.Told for a round that began at some time. It reports whether a turn has begun since, which must be saved.
+func (s *State) noteTold(began int64) (changed bool) {
+	first, ok := s.firstUntold()
+	s.Told = 0
+	if len(s.Resolved)+len(s.Earlier) > 0 {
+		s.Told = began - tellTime
+	}
+	return ok && first <= s.Told
+}
+
+// resumedAt returns a saved State for an owner that takes it over at some time.
+//
+// The invariant is that no turn passes while the group has no owner. An alert's first turn that is not known to have begun
+// begins no sooner than now, and its later ones follow. An owner saves the start of each turn before the next begins. So the
+// next one may prolong the turn that it was in, but does not go back to one that is over, which would page twice.
+func (s *State) resumedAt(now int64) *State {
+	delays := map[alertID]int64{}
+	s.eachUntold(func(n *Notice, at *int64) {
+		if *at < now {
+			delays[n.id()] = max(delays[n.id()], now-*at)
+		}
+	})
+	if len(delays) == 0 {
+		return s
+	}
+	next := *s
+	next.Resolved, next.Earlier = slices.Clone(s.Resolved), slices.Clone(s.Earlier)
+	next.eachUntold(func(n *Notice, at *int64) {
+		*at += delays[n.id()]
+		if at == &n.NoticedAt { // Its resolution is kept for as long as it would have been.
+			n.Since += delays[n.id()]
+		}
+	})
+	return &next
+}
