@@ -10,7 +10,7 @@
 
 **What is left.** A sender with no `up` that matches. Nothing that is stored says that it could have such a series, so a rule would have to watch every series of the tenant.
 
-**Cost.** While senders are held up, each rule's checks also read `up`; that load is not measured. A recording rule with no matcher of `job` or `instance` waits for all of the tenant's targets. So do the alerts that read it, for up to 5 minutes. It also waits while a shard of `up` is down. After an outage, a rule with short windows trails its series for up to 2 minutes, as one with an instant selector does.
+**Cost.** While senders are held up, rules also read `up`, in [queries that they share](watching-up-delays-pages.md). A recording rule with no matcher of `job` or `instance` waits for all of the tenant's targets. So do the alerts that read it, for up to 5 minutes. It also waits while a shard of `up` is down. After an outage, a rule with short windows trails its series for up to 2 minutes, as one with an instant selector does.
 
 **A mistake on the way.** Watching `up` without asking whether it has series gave that trail to rules with no targets too, and existing tests failed.
 
