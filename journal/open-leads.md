@@ -10,6 +10,5 @@ Models that tested the fixes left these. None has a test yet.
 | A read of dense replicas cannot be cancelled while it chooses among them. | Read. |
 | A lone deletion can get 503, "another deletion came first", if a shard fails over meanwhile. | Seen once in a test. It probably met its own first try. |
 | The recorder's scenario `flood-storm` reports violations on a loaded machine. | 6 in one run, none in another, and 28 at a load of nearly 800. Some were queries that missed again after their first hit. |
-| If a look at all of `up` passes a query limit, small rules may stay held after an outage. | Read. |
 | Many long deletions at once may take a gateway past its memory. | 48 took one of 512 MiB to 984, before deletions were sent in parts. |
 | A roll may still wait for summaries that never answered. | 1 of 3 nodes had restarted after 120 s, once, on a crowded machine. |

@@ -8,8 +8,8 @@
 
 **Not chosen.** Holding all of a rule's alerts for any hole, which would delay other senders' pages.
 
-**Cost.** A true page can be up to 70 s late after a fault, if a scrape is missing for good. If the subquery passes a limit, that holds for all of the rule's alerts.
+**Cost.** A true page can be up to 70 s late after a fault, if a scrape is missing for good. If the subquery passes a limit, that holds for all of the rule's alerts. Shards cannot run it, since it uses `time()`. On a gateway of 512 MiB it passed with 2,500 series and failed with 10,000.
 
 **What is left.** A series that began within 15 s of the fault has no usual gap to compare with.
 
-**Test.** `TestAPendingAlertWaitsForAHoleBehindItsNewestSamples`.
+**Tests.** `TestAPendingAlertWaitsForAHoleBehindItsNewestSamples`, and `TestKnownAHoleAmongManySeriesDelaysTheOthersAlerts`.

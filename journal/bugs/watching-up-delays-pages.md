@@ -10,6 +10,6 @@
 
 **Cost.** While senders are held up, such a rule's round takes up to a second longer. Each distinct `query_offset` and each distinct matcher of `job` or `instance` has its own queries. If the count finds a candidate and the comparison passes a limit, rules wait until late samples have stopped coming.
 
-**Measured.** The same 20,000 targets take 0.25 to 0.55 cores, and the slowest page after the pause takes 16 s. One run, beside a compiler on the same cores.
+**Measured.** The same 20,000 targets take 0.25 to 0.55 cores, and the slowest page after the pause takes 16 s, against 11 s before rules watched `up`. With 50,000 targets and 512 MiB no probe fails, and it takes 15 s. One run each, beside other work on the same cores.
 
 **Tests.** `TestTheQueriesOfUpDoNotGrowWithTheRules`, `TestRulesGoOnAfterAnOutageThoughUpHasTooManySeriesForAGateway` and `TestRulesWaitForOneOfManyTargets`.

@@ -130,3 +130,17 @@ func TestKnownARuleThatMovesHereCountsItsLabelledHistoryTwice(t *testing.T) {
 		knownbug.Open(t, "moved-rules-count-history-twice", doubled)
 	})
 }
+
+func TestKnownAHoleAmongManySeriesDelaysTheOthersAlerts(t *testing.T) {
+	scenario(t, `{alert: High, expr: errors > 0, for: 110s}`, func(t *testing.T, g *gateway) {
+		g.sendOfPod("errors", "whole", 1, 0, time.Hour)
+		g = g.restartWhilePending("b")
+		g.send("errors", 1, -15*time.Second, time.Hour)
+		g.inflict(faults{tooLarge: "max_over_time((time()"}, 30*time.Second)
+		var late error
+		if g.firings("High") == 0 {
+			late = errors.New("the alert of a series without a hole has not fired")
+		}
+		knownbug.Open(t, "hole-fires-pending-alert", late)
+	})
+}
