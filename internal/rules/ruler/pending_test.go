@@ -1,10 +1,13 @@
 package ruler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 const highForLong = `{alert: High, expr: errors > 0, for: 80s}`
@@ -136,4 +139,31 @@ func TestAPendingAlertWaitsForAHoleBehindItsNewestSamples(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownABriefFiringStandsForALongOneThatWasMissed(t *testing.T) {
+	scenario(t, `{alert: High, expr: errors > 1}`, func(t *testing.T, g *gateway) {
+		const s = time.Second
+		g = g.restartWhilePending("b")
+		g.send("errors", 2, -45*s, -5*s)
+		g.send("errors", 0, -5*s, 0)
+		g.send("errors", 2, 0, 10*s)
+		g.send("errors", 0, 10*s, time.Hour)
+		time.Sleep(4 * time.Minute)
+		var longest time.Duration
+		var since time.Time
+		for _, n := range g.notices("High") {
+			if !n.resolved() && since.IsZero() {
+				since = n.at
+			} else if n.resolved() && !since.IsZero() {
+				longest, since = max(longest, n.at.Sub(since)), time.Time{}
+			}
+		}
+		require.NotZero(t, longest)
+		var swallowed error
+		if longest < 30*s {
+			swallowed = fmt.Errorf("a firing of 40 s was sent for only %v", longest)
+		}
+		knownbug.Open(t, "blip-swallows-missed-firing", swallowed)
+	})
 }
