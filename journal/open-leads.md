@@ -12,3 +12,5 @@ Models that tested the fixes left these. None has a test yet.
 | The recorder's scenario `flood-storm` reports violations on a loaded machine. | 6 in one run, none in another, and 28 at a load of nearly 800. Some were queries that missed again after their first hit. |
 | Many long deletions at once may take a gateway past its memory. | 48 took one of 512 MiB to 984, before deletions were sent in parts. |
 | A roll may still wait for summaries that never answered. | 1 of 3 nodes had restarted after 120 s, once, on a crowded machine. |
+| With undone edits across two outages, alerts may change to another edition one evaluation early. | Once, with a firing of 2 s lost. Three more runs did not show it. |
+| Retries for many stuck shards may hold up writes to a sound one for longer than 7.5 s. | Up to 9 s with 32 such shards, in one run. None failed. |
