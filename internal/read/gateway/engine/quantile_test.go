@@ -84,20 +84,59 @@ func TestASketchOfALongWindowInAnOldPlanAnswersExactly(t *testing.T) {
 type tap struct {
 	*world
 	sending    func(*shardapi.Read)
-	bytes      atomic.Int64
+	tally      atomic.Pointer[tally]
 	formerSums atomic.Bool // in any reply
+}
+
+// A tally counts each shard's answer to a read once, since the number of hedges depends on the machine's load.
+type tally struct {
+	mu       sync.Mutex
+	bytes    int
+	answered map[string]bool
+}
+
+func (y *tally) add(r *shardapi.Request, resp *shardapi.Response, bytes int) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	all, known := 0, len(y.answered)
+	for i, a := range resp.Answers {
+		for _, shard := range a.Shards {
+			if shard.Status == shardapi.OK {
+				rd := r.Reads[i]
+				rd.Shards, rd.Pins, rd.Age = []shardapi.Ask{{ID: shard.ID}}, nil, 0
+				y.answered[string((&shardapi.Request{Reads: []shardapi.Read{rd}}).Append(nil))] = true
+				all++
+			}
+		}
+	}
+	y.bytes += bytes * (len(y.answered) - known) / max(all, 1)
+}
+
+// bytesOf returns the size of the replies to the reads that a query sends.
+func (p *tap) bytesOf(query func()) int {
+	y := &tally{answered: map[string]bool{}}
+	p.tally.Store(y)
+	query()
+	p.tally.Store(nil)
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	return y.bytes
 }
 
 func (p *tap) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
 	var r shardapi.Request
-	must(p.tb, r.Decode(req))
+	must(p.tb, r.Decode(slices.Clone(req)))
 	if p.sending != nil {
 		p.sending(&r.Reads[0])
 	}
+	y := p.tally.Load()
 	return p.world.Start(addr, m, req, offered, func(reply []byte, err error) {
-		p.bytes.Add(int64(len(reply)))
 		var resp shardapi.Response
-		if resp.Decode(reply) == nil && slices.ContainsFunc(resp.Answers, func(a shardapi.Answer) bool { return a.FormerSums }) {
+		isAnswer := resp.Decode(reply) == nil
+		if isAnswer && y != nil {
+			y.add(&r, &resp, len(reply))
+		}
+		if isAnswer && slices.ContainsFunc(resp.Answers, func(a shardapi.Answer) bool { return a.FormerSums }) {
 			p.formerSums.Store(true)
 		}
 		done(reply, err)
@@ -114,9 +153,9 @@ func TestALargeQuantileLeavesMostValuesOnTheShards(t *testing.T) {
 		if path == engine.PathSummary {
 			g.warm(req)
 		}
-		pool.bytes.Store(0)
-		require.Equal(t, path, g.checkAgainst(req, want).Trace.Path)
-		require.Less(t, pool.bytes.Load(), int64(4*pods*61*7/4), path)
+		bytes := pool.bytesOf(func() { require.Equal(t, path, g.checkAgainst(req, want).Trace.Path) })
+		require.Positive(t, bytes, path)
+		require.Less(t, bytes, 4*pods*61*7/4, path)
 	}
 }
 

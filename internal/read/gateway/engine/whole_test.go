@@ -82,11 +82,8 @@ func TestWhatLiesWholeOnANodeIsFinishedThere(t *testing.T) {
 			if path == engine.PathSummary {
 				w.warmEverywhere(req)
 			}
-			pool.bytes.Store(0)
-			require.Equal(t, path, g.checkAgainst(req, want).Trace.Path)
-			bytes := pool.bytes.Swap(0)
-			plain.checkAgainst(req, want)
-			require.Less(t, bytes, pool.bytes.Load()*2/3, "%s on the %s path", text, path)
+			bytes := pool.bytesOf(func() { require.Equal(t, path, g.checkAgainst(req, want).Trace.Path) })
+			require.Less(t, bytes, pool.bytesOf(func() { plain.checkAgainst(req, want) })*2/3, "%s on the %s path", text, path)
 		}
 	}
 }
