@@ -20,3 +20,6 @@ That was already the rule for a shard's first fault, and is now the only one.
 **Cost.** A read that keeps failing, each time after 5 s or more, is tried until its query times out.
 
 **Tests.** `TestAShardThatFailsTwiceInALongReadGetsAWaitEachTime` fails without the fix. `TestReplicasThatHoldEachTryForALeaseDoNotProlongTheWait` guards the refusal. The chaos test is unchanged.
+
+**A mistake in the first fix.** It measured from when the shard was last found stuck, so the pause between two of the round's own ticks counted as a replica's work. Ticks grow with a round's age. After 80 s every one began the wait again, and the read was never refused.
+The model that looked for flaky unit tests saw `TestPartialAnswersAreRefusedAndNotCached`, whose wait is 50 ms, hang in one run of 22. The time now runs from when a replica is asked. `TestAShardThatFailsVeryLateInAReadIsRefused` fails without that.

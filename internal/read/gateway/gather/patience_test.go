@@ -92,6 +92,19 @@ func TestAShardThatFailsTwiceInALongReadGetsAWaitEachTime(t *testing.T) {
 	})
 }
 
+// An old round looks at its shards seldom. The time between two looks is no replica's work.
+func TestAShardThatFailsVeryLateInAReadIsRefused(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		always := func(cluster.ShardID, time.Duration) bool { return true }
+		f.unavailableWhile(100*time.Second, always)
+		time.AfterFunc(99*time.Second, func() { f.unavailableWhile(0, always) })
+		time.AfterFunc(10*time.Minute, func() { f.all(behaviour{}) })
+		o := f.read(t, "a")
+		require.Equal(t, fault.KindRefused, fault.KindOf(o.err))
+		require.Less(t, o.took, 3*time.Minute)
+	})
+}
+
 func TestReplicasThatHoldEachTryForALeaseDoNotProlongTheWait(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
 		f.set(func(node string) behaviour {

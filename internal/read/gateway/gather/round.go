@@ -223,6 +223,7 @@ func (r *readRound) send(routes *routes, choices []choice) {
 		it := &c.items[len(c.items)-1]
 		it.shards = append(it.shards, ch.shard)
 		j.state[ch.shard] = asked
+		j.noteTry(ch.shard, now)
 	}
 	sent := len(r.flying) - first
 	r.sent, r.timed.Frames = r.sent+sent, r.timed.Frames+int64(sent)

@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -26,22 +25,36 @@ func (s stuckShard) err() error {
 	return fmt.Errorf("no replica of shard %d is in sync and holds a read lease", s.id)
 }
 
-// A shardWait runs from when a shard got stuck to when it was last found so.
-type shardWait struct{ since, last time.Duration }
+// A shardWait begins when a shard gets stuck.
+type shardWait struct {
+	since time.Duration
+	// retried says that replicas have had the shard since triedAt, and it has not been found stuck again.
+	retried bool
+	triedAt time.Duration
+}
+
+// noteTry says that a replica is asked for the i-th shard.
+func (j *job) noteTry(i int, now time.Duration) {
+	if w, ok := j.waits[i]; ok && !w.retried {
+		j.waits[i] = shardWait{since: w.since, retried: true, triedAt: now}
+	}
+}
 
 // waitingSince returns when the wait for a job's i-th shard began, which is stuck now.
 func (r *readRound) waitingSince(j *job, i int, now time.Duration) time.Duration {
 	if j.waits == nil {
 		j.waits = map[int]shardWait{}
 	}
-	w := cmp.Or(j.waits[i], shardWait{r.began, r.began})
+	w, ok := j.waits[i]
+	if !ok {
+		w = shardWait{since: r.began, retried: true, triedAt: r.began}
+	}
 	// It takes a few seconds to find a shard stuck whose nodes have just died, as the survivor holds the read until its lease ends.
 	// A replica that held it for longer had taken it on, so this is a new fault.
-	if now-w.last >= r.g.cfg.Timeout/2 {
+	if w.retried && now-w.triedAt >= r.g.cfg.Timeout/2 {
 		w.since = now
 	}
-	w.last = now
-	j.waits[i] = w
+	j.waits[i] = shardWait{since: w.since}
 	// If another round has given the shard up since this query arrived, the query has been waiting for it all along, as behind
 	// an identical one.
 	if at, ok := r.g.gaveUp.Load(j.shards[i]); ok && r.arrived != 0 && at.(time.Duration) >= r.arrived {
