@@ -43,6 +43,15 @@ With one replica 5 s late, 32 tenants lost 8,840 samples before the fix, and 10,
 
 **Tests.** `TestANewTargetGetsInWhileAnotherMayHaveGone`, `TestAnOverlapOfTwoTargetsIsRefusedAndCostsTheNextNothing`.
 
+## Two bugs that this caused
+
+The model that tested the fix found both.
+
+- A job pushed 60 series once, past the quota, as a new target. They counted for five minutes, and no review evicts a series that never writes again. So another target's changed series lost 1,140 samples.
+  A new target's series now hold no place against others until their second sample. That model wrote the change. `TestOnePushOfANewTargetKeepsNoOtherSeriesSuccessorOut`.
+- Open: if the gateway restarts just after it has cut an added target back, that target stays, at 180 series under a quota of 110. Only its memory knew of the eviction, as with [late series](late-series-pass-the-quota.md).
+  The fix stays, since lost samples are worse.
+
 ## Still open
 
 Until its next scrape was due, a target that has gone holds its room against the growth of one that stays. A relabelled target is taken for one that stays if other series with its `job` and `instance`, such as a rule's, are due just then.

@@ -32,6 +32,8 @@ type shards struct {
 	behind      int64
 	// overdue is how many of the active series have missed a sample.
 	overdue int64
+	// unproved is how many of the others have no later sample yet.
+	unproved int64
 	// younger is how many series have begun since the time of a backlog.
 	younger int64
 	// slow is how long a count takes, besides its travel.
@@ -73,7 +75,7 @@ func (c *shards) Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, err
 
 func (c *shards) Audit(ctx context.Context, id tenant.ID, at int64, keys []Key, _ bool) (Audit, error) {
 	count, live, err := c.Count(ctx, id, at, keys)
-	return Audit{Proved: count.Active - c.overdue, Likely: count.Active - c.overdue, Keys: live}, err
+	return Audit{Proved: count.Active - c.overdue - c.unproved, Likely: count.Active - c.overdue, Keys: live}, err
 }
 
 // LikelyBeside takes every target for new, and every series for one that it may have replaced.

@@ -78,12 +78,16 @@ func (l *ledger) giveBenefitOfDoubt(ctx context.Context, cluster Cluster, c Clai
 func (l *ledger) likelyToGoOn(ctx context.Context, cluster Cluster, c Claim) (int64, guess, error) {
 	at := cmp.Or(c.At, c.Newest)
 	audit, err := cluster.Audit(ctx, c.Tenant, at, nil, l.mayHaveBacklog())
-	if err != nil || len(c.Targets) == 0 || len(l.probation.evicted(c.Keys)) > 0 {
+	if err != nil || len(l.probation.evicted(c.Keys)) > 0 {
 		return audit.Likely, ofEnds, err
+	}
+	settled := max(audit.Likely-l.probation.heardOnce(), audit.Proved)
+	if len(c.Targets) == 0 {
+		return settled, ofEnds, nil
 	}
 	likely, isNew, err := cluster.LikelyBeside(ctx, c.Tenant, at, c.Targets)
 	if !isNew {
-		return audit.Likely, ofEnds, err
+		return settled, ofEnds, err
 	}
 	return min(likely, audit.Likely), ofReplacement, err
 }

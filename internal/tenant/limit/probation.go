@@ -52,6 +52,8 @@ type standing struct {
 	number   int64 // among the admissions
 	quota    int64 // under which it got in
 	basis    guess
+	first    int64 // the Claim.Newest with which it got in
+	wentOn   bool  // it has had a later sample
 }
 
 const stillEvicted = math.MaxInt64
@@ -66,12 +68,28 @@ func (p *probation) pass(c Claim) (others []Key) {
 		switch {
 		case !now.Before(s.until), s.paidUpTo == stillEvicted:
 			others = append(others, k)
+			continue
 		case c.Age > farBehind:
 			s.until = now.Add(onProbationFor)
-			p.series[k] = s
 		}
+		s.wentOn = s.wentOn || c.Newest > s.first
+		p.series[k] = s
 	}
 	return others
+}
+
+// heardOnce counts the series of new targets that are beyond the quota and have had one sample. No review evicts them, so they
+// must not keep the successors of other series out.
+func (p *probation) heardOnce() (n int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, s := range p.series {
+		if s.basis == ofReplacement && !s.wentOn && now.Before(s.until) {
+			n++
+		}
+	}
+	return n
 }
 
 // watched returns the keys that are on probation or evicted.
@@ -102,7 +120,7 @@ func (p *probation) noteAdmitted(c Claim, admitted []Key, basis guess) {
 	now := time.Now()
 	begin := func(k Key, paidUpTo int64) {
 		p.admissions++
-		p.series[k] = standing{until: now.Add(onProbationFor), paidUpTo: paidUpTo, number: p.admissions, quota: c.Quota, basis: basis}
+		p.series[k] = standing{until: now.Add(onProbationFor), paidUpTo: paidUpTo, number: p.admissions, quota: c.Quota, basis: basis, first: c.Newest}
 	}
 	for _, k := range admitted {
 		switch {

@@ -211,3 +211,15 @@ func TestAnOverlapOfTwoTargetsIsRefusedAndCostsTheNextNothing(t *testing.T) {
 		require.Empty(t, scrape(keysFrom(14, 7)).Refused)
 	})
 }
+
+func TestOnePushOfANewTargetKeepsNoOtherSeriesSuccessorOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, pushed := newShards(), keysFrom(9, 6)
+		require.Zero(t, c.write(t, 10, 0, 9))
+		require.Empty(t, c.home.Refuse(t.Context(), Claim{Quota: 10, Newest: time.Now().UnixMilli(), Targets: []tenant.Target{1}, Keys: pushed}, nil).Refused)
+		c.change(func() { maps.Copy(c.live, SetOf(pushed)) })
+		time.Sleep(15 * time.Second)
+		c.change(func() { c.overdue, c.unproved = 3, int64(len(pushed)) })
+		require.Zero(t, c.write(t, 10, 20, 3))
+	})
+}
