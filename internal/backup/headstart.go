@@ -11,7 +11,7 @@ import (
 
 // headStart returns where Prometheus last cut a block off its head. The log's samples before that are in blocks, or were deleted there.
 //
-// A merged block can end later, since it may have taken in a block of late samples, and does not say so. But a head is cut only
+// A merged or rewritten block can end later, since it may have taken in a block of late samples, and does not say so. But a head is cut only
 // where it reaches half a block further, so an end that the log does not pass by so much is no cut.
 func headStart(wal string, own []Block) (int64, error) {
 	start := int64(math.MinInt64)
@@ -21,11 +21,11 @@ func headStart(wal string, own []Block) (int64, error) {
 		if c.FromOutOfOrder() || c.FromStaleSeries() || c.FromSelectedSeries() {
 			continue
 		}
-		if len(c.Parents) > 1 && newest != math.MinInt64 {
+		if len(c.Parents) > 0 && newest != math.MinInt64 {
 			last := c.Parents[len(c.Parents)-1]
 			length := min(last.MaxTime-last.MinTime, tsdb.DefaultBlockDuration)
 			for length > 0 && end > b.MinTime && newest < end+length/2 {
-				end -= length
+				end -= 1 + ((end-1)%length+length)%length // Cuts are at multiples of it.
 			}
 		}
 		start = max(start, end)

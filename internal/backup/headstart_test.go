@@ -12,6 +12,11 @@ import (
 )
 
 func TestALogIsReadUnderABlockThatLateSamplesHaveStretched(t *testing.T) {
+	t.Run("merged", func(t *testing.T) { testStretchedBlock(t, false) })
+	t.Run("and then cleaned", func(t *testing.T) { testStretchedBlock(t, true) })
+}
+
+func testStretchedBlock(t *testing.T, isCleaned bool) {
 	const minute = 60_000
 	options := tsdb.DefaultOptions()
 	options.MaxBlockDuration, options.OutOfOrderTimeWindow = 18*60*minute, 60*minute
@@ -37,6 +42,9 @@ func TestALogIsReadUnderABlockThatLateSamplesHaveStretched(t *testing.T) {
 	require.EqualValues(t, 360*minute, db.Blocks()[0].MaxTime())
 	require.EqualValues(t, 240*minute, db.Head().MinTime())
 	require.NoError(t, db.Delete(t.Context(), 230*minute, 250*minute, all))
+	if isCleaned {
+		require.NoError(t, db.CleanTombstones())
+	}
 
 	addTimes := func(times map[int64]bool, q storage.Querier) {
 		defer q.Close()

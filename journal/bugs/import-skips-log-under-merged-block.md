@@ -7,6 +7,8 @@ If Prometheus merges it with ordinary ones, the result has no mark of it, and se
 
 **Fix.** Prometheus cuts a block off its head only once it has a sample half a block later. So `headStart` moves a merged block's end back until the log passes it by so much.
 
+**What the first fix missed,** as the model that tested it found: a block that `clean_tombstones` has rewritten has one parent, and the fix asked for two.
+
 **Not chosen.** Reading the whole log, which revives samples that were deleted after their block was cut.
 
 **Cost.** One more pass over the log. A Prometheus that restarts in that state drops those samples itself. The import still has them, even if they have been deleted since that restart.

@@ -50,6 +50,12 @@ Each row is one run on real processes. 0.4.0 widened a metric and deleted 300 sa
 
 **The first try** turned the second row into an outage that `accept-loss` did not end. Any write after the upgrade did the same, so that was [another bug](witness-outlasts-every-map.md).
 
+**A bug that it caused.** The model that tested it undid a move, wrote the series again, and widened twice more. A later generation passed for a descendant of the receipt's move, and a loss deleted all 10 later samples.
+A supplement is now made only if the map's grid is that very one: `TestALaterMoveJustifiesNoSupplement`. So a metric that moves again before the upgrade is finalized gets none.
+
+**Open,** and older. A loss itself makes that guess, and lost those 10 samples where the gateway had kept its map. Grids do not name their ancestors, so the two cases look alike, and the other guess would revive
+deleted series after every second move. Nothing else was tried. `TestKnownTwoMovesAfterAnUndoneOneBringItsDeletionBack`.
+
 **Not chosen.** Recording the new positions as commits of the deletion. A shard would repeat it whatever its state, and take samples that a second move had brought.
 
 **Cost.** A gateway reads each receipt once after it starts. A supplement needs the old shards to be up, and is tried every 5 s until they are. It does not cover a source that has yet to release by then, and goes back to between the entry and its Release.

@@ -148,7 +148,8 @@ func (c *Chain) requireHead(ctx context.Context, skipDamaged bool) (*Manifest, e
 	case err != nil:
 		return nil, err
 	case head.Damaged() && !skipDamaged:
-		return nil, fault.Invalid("%s is damaged; --skip-damaged takes the manifest before it", ManifestKey(c.id, head.Highest))
+		return nil, fault.Invalid("%s is damaged; --skip-damaged takes the manifest before it, which undoes later writes and deletions, "+
+			"also on the shards that a metric has left or joined since", ManifestKey(c.id, head.Highest))
 	case head.Manifest == nil:
 		return nil, c.errUnsaved()
 	}

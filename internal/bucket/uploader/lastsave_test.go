@@ -2,6 +2,7 @@ package uploader
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -234,6 +235,18 @@ func TestADamagedManifestDoesNotHideAMovedMetricsEarlierSave(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, copies, 1)
 	require.Equal(t, before, copies[0].Inventory.Position)
+}
+
+func TestKnownSkippingAMovesOnlySaveTakesSoundShardsBack(t *testing.T) {
+	b := newBuckets(t)
+	b.moveAndDamage()
+	cut, err := chain.ReadCut(t.Context(), b.u.placeAt(b.m.Bucket.URL), true)
+	require.NoError(t, err)
+	var broken error
+	if cut.Manifests[0].Position != b.shard.Position() {
+		broken = errors.New("the cut lacks the later entries of a shard that has no damage")
+	}
+	knownbug.Open(t, "damaged-head-drops-widened-history", broken)
 }
 
 func TestKnownAMovedMetricsOnlySaveIsDamagedAfterTheOldShardsHasGone(t *testing.T) {

@@ -98,7 +98,10 @@ func supplementOf(name string, r *receipt, m *cluster.Map) *receipt {
 	}
 	dir := m.Directory()
 	isMember := func(pin cluster.Pin) bool { return pin.Member }
-	isUndone := func(pin cluster.Pin) bool { return widen.IsUndone(dir, pin) }
+	isUndone := func(pin cluster.Pin) bool { // A later grid does not tell whether it came after this one.
+		g := dir.GridOf(pin.Metric)
+		return g == nil || g.Version != pin.Version
+	}
 	for _, p := range r.Pieces {
 		var b batch.Batch
 		if len(p.At) == 0 || b.Decode(p.Entry) != nil || b.Deletion == nil || b.Deletion.AlsoFormer {

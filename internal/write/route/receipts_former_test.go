@@ -2,6 +2,7 @@ package route
 
 import (
 	"encoding/json"
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 func deletionByGrid(version cluster.GridVersion) batch.Deletion {
@@ -77,4 +80,34 @@ func TestAStoredSupplementOpens(t *testing.T) {
 	require.Len(t, r.Pieces, 1)
 	require.Equal(t, shardPositions{0: {Epoch: 1, Index: 10}}, r.Pieces[0].Former)
 	require.True(t, hasPins(r.Pieces[0].Entry))
+}
+
+// afterTwoOtherMoves has a deletion that went by a first move, and a map in which that may or may not have been undone.
+func afterTwoOtherMoves() (batch.Deletion, *cluster.Map) {
+	m := &cluster.Map{Cluster: "c", Shards: make([]cluster.Shard, 1), Layout: placement.Layout{Shards: 1, Spread: 1}}
+	m.Grids = []*cluster.Grid{{Metric: "m", Version: cluster.GridVersion{Generation: 2}, Shards: []cluster.ShardID{0}}}
+	return deletionByGrid(cluster.GridVersion{Generation: 1}), m
+}
+
+func TestALaterMoveJustifiesNoSupplement(t *testing.T) {
+	d, m := afterTwoOtherMoves()
+	piece := receiptPiece{Entry: d.Append(nil), At: shardPositions{0: {Epoch: 1, Index: 10}}}
+	require.Empty(t, supplementOf("5_A.deletion", &receipt{Cluster: "c", Pieces: []receiptPiece{piece}}, m).Pieces)
+}
+
+func TestOnlyASupplementRepeatsADeletionWhoseMoveTheMapLacks(t *testing.T) {
+	d, m := afterTwoOtherMoves()
+	m.Grids = nil
+	require.Empty(t, d.Predated(0, widen.State{}, m.Directory(), false), "the shard may have later samples")
+	require.NotEmpty(t, d.Predated(0, widen.State{}, m.Directory(), true))
+}
+
+// The first move was undone, and the old shard took the series again before the two others.
+func TestKnownTwoMovesAfterAnUndoneOneBringItsDeletionBack(t *testing.T) {
+	d, m := afterTwoOtherMoves()
+	var broken error
+	if len(d.Predated(0, widen.State{}, m.Directory(), false)) > 0 {
+		broken = errors.New("a loss repeats the deletion on samples that were written after it")
+	}
+	knownbug.Open(t, "salvage-revives-deleted", broken)
 }
