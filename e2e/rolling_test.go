@@ -79,7 +79,11 @@ func TestAStoppingNodeServesUntilItsPartnerIsWarm(t *testing.T) {
 
 func TestAWaitingNodeStillStops(t *testing.T) {
 	for name, end := range map[string]func(c *rig.Cluster, warm *fleet.Process){
-		"AtASecondSignal": func(_ *rig.Cluster, warm *fleet.Process) { warm.Signal(syscall.SIGTERM) },
+		"AtASecondSignal": func(c *rig.Cluster, warm *fleet.Process) {
+			// Two signals count as one if the process has not run between them.
+			rig.Until(c.T, "it has taken the first", func() bool { return strings.Contains(warm.Log(), "serving on until") })
+			warm.Signal(syscall.SIGTERM)
+		},
 		"WithTheWholeCluster": func(c *rig.Cluster, warm *fleet.Process) {
 			for _, p := range c.All() {
 				if p != warm {
