@@ -14,3 +14,6 @@ Models that tested the fixes left these. None has a test yet.
 | A roll may still wait for summaries that never answered. | 1 of 3 nodes had restarted after 120 s, once, on a crowded machine. |
 | With undone edits across two outages, alerts may change to another edition one evaluation early. | Once, with a firing of 2 s lost. Three more runs did not show it. |
 | Retries for many stuck shards may hold up writes to a sound one for longer than 7.5 s. | Up to 9 s with 32 such shards, in one run. None failed. |
+| If a collector's gateway is killed twice, for 44 s each and 25 s apart, pending alerts may page falsely during the second silence. | In 2 of 3 runs, with and without the fixes for holes and second silences. The first one's holes may pass for the series' interval. |
+| Alerts that read another group's recorded series may page falsely under faults. | Most of 34 mismatches among 12,300 firings. It may be the checker's timing. |
+| While 0.4.0 and this release run together, faults may cost pages and recorded samples. | 44 and 32 pages and 4 rules, in two random runs. Whether 0.4.0 alone does the same was not checked. |

@@ -8,7 +8,10 @@
 
 **Not chosen.** Going by the last evaluation. That can be an interval old, so a clean takeover would have repeated a firing after its all-clear.
 
-**Cost.** One more save for each turn. A firing can come twice if its owner could not save, or if it lasted under 2 s and its owner died just then.
+**Cost.** One more save for each turn. A firing can come twice if its owner could not save.
+
+**A bug that it caused,** found and mended by the model that tested it. At intervals of 1 or 2 s, a restart paged again for 16 of 144 short firings that had been sent as they fired.
+Only a firing that was first seen by the round that ended it has a turn. `TestANewOwnerRepeatsNoShortFiringThatWasSentAsItFired`.
 
 **A mistake on the way.** The test first demanded an all-clear between two firings after any restart. But none is sent while rules pause after an outage, so the second firing then follows the first directly.
 

@@ -8,6 +8,10 @@
 
 **What failed.** Counting every young series as due kept alerts through an ordinary takeover, and four tests of takeovers failed. With 5 s added, one did. Their samples come 6 s late.
 
-**Cost.** Each check for lacking samples has a subquery of 12 steps. That is not timed. A young series is due up to 10 s later than an old one.
+**Cost.** Each check for lacking samples has a subquery of 12 steps. That made it 30 to 50% slower in single timings. A young series is due up to 10 s later than an old one.
+
+**Open.** If that check passes a query's memory, all of the rule's alerts count as lacking samples. The model that tested the fix saw pages 25 s late and all-clears 143 s late, from 28,000 series on 512 MiB.
+Before the fix that began between 30,000 and 35,000. Falling back to the old query worked, but is not kept: it brings the false pages back for those rules, and moves the limit by only a fifth.
+`TestKnownAlertsOverManySeriesAreKeptForAnotherSendersFault`.
 
 **Test.** `TestAYoungSeriesIsDueAsSoonAsAnOldOne`.

@@ -144,3 +144,18 @@ func TestKnownAHoleAmongManySeriesDelaysTheOthersAlerts(t *testing.T) {
 		knownbug.Open(t, "hole-fires-pending-alert", late)
 	})
 }
+
+func TestKnownAlertsOverManySeriesAreKeptForAnotherSendersFault(t *testing.T) {
+	scenario(t, `{alert: High, expr: load > 0}`, func(t *testing.T, g *gateway) {
+		g.sendLoad("steady", 1, -time.Minute, 70*time.Second)
+		g.sendLoad("steady", 0, 70*time.Second, time.Hour)
+		go g.sendThrough("b").kill()
+		g.inflict(faults{tooLarge: " unless "}, 40*time.Second)
+		require.Equal(t, 1, g.firings("High"))
+		var late error
+		if len(g.state("High").Alerts) > 0 {
+			late = errors.New("the alert stays, though its series lacks no sample")
+		}
+		knownbug.Open(t, "young-series-pass-for-not-due", late)
+	})
+}

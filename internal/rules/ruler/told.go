@@ -25,8 +25,9 @@ func (s *State) eachUntold(visit func(n *Notice, at *int64)) {
 		each(&e.Notice, &e.NoticedAt, &e.From, &e.Ends, &e.Until)
 	}
 	for i := range s.Resolved {
-		n := &s.Resolved[i]
-		each(n, &n.NoticedAt)
+		if n := &s.Resolved[i]; n.NoticedAt >= n.Since { // Otherwise an earlier round has published it as firing.
+			each(n, &n.NoticedAt)
+		}
 	}
 }
 

@@ -185,3 +185,13 @@ func TestARestartNeitherSkipsNorRepeatsATurn(t *testing.T) {
 		}
 	}
 }
+
+func TestANewOwnerRepeatsNoShortFiringThatWasSentAsItFired(t *testing.T) {
+	noticedAfterResuming := func(noticedAt int64) int64 {
+		n := Notice{Since: 3000}
+		n.FiredAt, n.NoticedAt, n.ResolvedAt = 1500, noticedAt, 2500
+		return (&State{Told: 1000, Resolved: []Notice{n}}).resumedAt(9000).Resolved[0].NoticedAt
+	}
+	require.EqualValues(t, 1500, noticedAfterResuming(1500))
+	require.EqualValues(t, 9000, noticedAfterResuming(3000), "this one was found only by the round that ended it")
+}
