@@ -2,6 +2,7 @@
 
 **At full load, the fixes [up to 2d82a9b0](#up-to-2d82a9b0) slow the slowest writes: the median run's acknowledgement p99 is 18% higher, and its p99.9 four times as high.** Three runs each show no cost in cores, or in the overall panel, alert or ad hoc p99.
 They were timed together against 0.4.0 (4c8455b0). Earlier runs showed no cost up to 115203b7, and perhaps a small one [up to 9e2c2e3a](#up-to-9e2c2e3a).
+The higher p99.9 showed again [up to 33aaff3f](#up-to-33aaff3f), at an age of the cluster at which 0.4.0 was not timed.
 [An earlier entry](cost-of-the-fixes.md) has the fixes after 0.2.0.
 
 Each build ran this with its own `tidemark-bench`, on a new cluster each time. The builds alternated, 0.4.0 first, with no untimed run before them.
@@ -123,3 +124,39 @@ Only the three slow runs of 2d82a9b0 were timed across a cluster's age of 300 s,
 | CPU that the host withheld, s | 1,821 / 10 / 10 | 291 / 43 / 57 |
 
 The rise of the writes' p99 did not show. Their p99.9 was not kept, so its rise is not settled.
+
+## Up to 33aaff3f
+
+**The writes' p99.9 was worse in every run of 33aaff3f than in any of 0.4.0. Its median rose from 168 to 682 ms.**
+The medians of the write, panel, alert and ad hoc p99 and of the cores lie within 0.4.0's range. The host withheld much CPU from both, so that range is wide, and a moderate cost would not show.
+
+Both builds ran the command at the top, with its 150 s of warm-up, and with `--json` added. They alternated as before, on the same kind of machine.
+
+| every run, in order | 0.4.0 | 33aaff3f |
+|---|---|---|
+| panel p50, ms | 7.2 / 5.4 / 6.9 | 6.4 / 7.7 / 5.5 |
+| panel p99, ms | 59.6 / 30.0 / 55.0 | 47.9 / 73.4 / 31.5 |
+| whole dashboard p99, ms | 235 / 176 / 211 | 201 / 209 / 183 |
+| first load p99, ms | 391 / 217 / 219 | 299 / 582 / 217 |
+| alert p99, ms | 62.0 / 33.8 / 50.3 | 40.8 / 70.6 / 31.8 |
+| ad hoc p99, ms | 116 / 62.0 / 88.7 | 77.2 / 106 / 62.6 |
+| write acknowledgement p50, ms | 47.9 / 39.2 / 46.9 | 44.2 / 50.3 / 40.0 |
+| write acknowledgement p99, ms | 122 / 71.3 / 104 | 102 / 284 / 87.8 |
+| write acknowledgement p99.9, ms | 219 / 98.0 / 168 | 682 / 1,026 / 682 |
+| slowest write acknowledgement, ms | 308 / 160 / 257 | 776 / 1,156 / 792 |
+| the same without the worst 10 s, ms | 287 / 118 / 242 | 182 / 354 / 203 |
+| the cluster's age in the timed part, s | 393–483 / 340–430 / 372–462 | 308–398 / 299–389 / 297–387 |
+| its age in the worst 10 s, s | 443–453 / 400–410 / 442–452 | 308–318 / 309–319 / 307–317 |
+| slowest live write request, untimed ones included, s | 6.8 / 4.9 / 8.4 | 3.4 / 12.4 / 10.3 |
+| cores | 10.71 / 8.19 / 10.06 | 9.58 / 10.99 / 8.16 |
+| peak resident GB, mapped files included | 46.5 / 43.6 / 45.1 | 43.2 / 44.1 / 44.1 |
+| disk bytes a sample, all copies and logs | 11.96 / 11.57 / 11.33 | 11.85 / 11.69 / 12.00 |
+| loading the history, s | 241 / 188 / 220 | 155 / 146 / 144 |
+| the benchmark's own send delay p99, ms | 12.6 / 5.2 / 9.6 | 8.9 / 17.0 / 6.5 |
+| CPU that the host withheld in the whole run, s | 390 / 63 / 241 | 183 / 326 / 236 |
+
+Each run took 3.0 million samples a second. No timed query or write failed, and none of 1,486 checked answers differed.
+
+In each run of 33aaff3f, the writes that took over 354 ms all fell due within 10 s, when the cluster was about 310 s old. That fits the guess that five-minute periods cause them.
+0.4.0 loads the history more slowly, so with the same command it passed that age before its timed part. These runs therefore do not show whether 0.4.0 has the same stall, or the fixes brought it.
+Timing both across that age would. No run was profiled.
