@@ -35,21 +35,16 @@ func TestNoPanelLeavesItsSummaryWhileAHotShardsKeepersChange(t *testing.T) {
 	}
 	stopLoad := meanwhile(t, 0, heavy, heavy, heavy)
 	stopPanels := meanwhile(t, 10*time.Millisecond, func() { c.On("summary", panels[int(refreshed.Add(1))%len(panels)]) })
-	keepers := func(are func([]cluster.ID) bool) bool {
-		s := c.Status().Shards[0]
-		return are(s.Keepers) && len(s.NextKeepers) == 0 && len(s.Warming) == 0
-	}
-	checkPanels := func() {
+	awaitKeepers := func(what string, are func([]cluster.ID) bool) {
+		rig.Until(t, what, func() bool {
+			s := c.Status().Shards[0]
+			return are(s.Keepers) && len(s.NextKeepers) == 0 && len(s.Warming) == 0
+		})
 		for _, q := range panels {
 			c.On("summary", q)
 		}
 	}
-	awaitKeepers := func(what string, are func([]cluster.ID) bool) {
-		rig.Until(t, what, func() bool { return keepers(are) })
-		checkPanels()
-	}
-	untilHot(c, "four nodes divide the summaries", func() bool { return keepers(func(ids []cluster.ID) bool { return len(ids) >= 4 }) })
-	checkPanels()
+	awaitKeepers("four nodes divide the summaries", func(ids []cluster.ID) bool { return len(ids) >= 4 })
 	stopLoad()
 
 	s := c.Status().Shards[0]

@@ -66,7 +66,7 @@ func gainReaders(t *testing.T, c *rig.Cluster, fault func(c *rig.Cluster, reader
 		c.Check(summarized)
 	})
 	var reader string
-	untilHot(c, "a fourth node holds the shard and its summaries", func() bool {
+	rig.Until(t, "a fourth node holds the shard and its summaries", func() bool {
 		s := c.Status().Shards[0]
 		for _, id := range s.Readers {
 			if !slices.Contains(s.Replicas, id) && s.Has(id) && !slices.Contains(s.Warming, id) {
@@ -82,22 +82,4 @@ func gainReaders(t *testing.T, c *rig.Cluster, fault func(c *rig.Cluster, reader
 	fault(c, reader)
 	stopChecks()
 	require.Len(t, c.Await("summary", summarized).Matrix, 4)
-}
-
-// untilHot is rig.Until for what only three hot nodes bring about. On crowded cores they stay below a tenth of one, and nothing is
-// due. So the wait goes on while the nodes together have had less CPU than half a core gives in rig.Timeout.
-func untilHot(c *rig.Cluster, what string, holds func() bool) {
-	c.T.Helper()
-	isStarved := func() bool {
-		var seconds float64
-		for _, p := range c.Nodes {
-			seconds += c.At(p.HTTP).Metric("process_cpu_seconds_total")
-		}
-		return seconds < rig.Timeout.Seconds()/2
-	}
-	for began := time.Now(); !holds(); time.Sleep(500 * time.Millisecond) {
-		if waited := time.Since(began); waited > 3*rig.Timeout || (waited > rig.Timeout && !isStarved()) {
-			c.T.Fatalf("gave up waiting until %s", what)
-		}
-	}
 }

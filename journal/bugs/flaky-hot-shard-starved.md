@@ -5,5 +5,6 @@
 **Cause.** A node below a tenth of a core is never hot, and the test has only three queries at a time. Beside 28 busy loops on 7 cores, each replica had 0.07 of a core, and the test failed in the same way.
 With 0.2 of a core it waits for 35 to 41 s.
 
-**Fix,** in the tests alone. This one and the two of `readers_test.go` give up after 150 s as before if the nodes have had 75 s of CPU by then, and otherwise when they have, or after 450 s.
-Run beside the failing one, with busy loops that ended after 190 s, such a wait passed. More queries at a time were not tried, since they would change the load under which panels must stay on their summaries.
+**An attempt, undone.** This one and the two of `readers_test.go` waited for up to 450 s while the nodes had had under 75 s of CPU. With busy loops that ended after 190 s, that passed.
+But a second reader found it less strict, since a division that is three times as slow could pass. So the limit is 150 s again, and the tests need a tenth of a core for each node.
+More queries at a time were not tried, since they would change the load under which panels must stay on their summaries.
