@@ -17,3 +17,5 @@ Models that tested the fixes left these. None has a test yet.
 | If a collector's gateway is killed twice, for 44 s each and 25 s apart, pending alerts may page falsely during the second silence. | In 2 of 3 runs, with and without the fixes for holes and second silences. The first one's holes may pass for the series' interval. |
 | Alerts that read another group's recorded series may page falsely under faults. | Most of 34 mismatches among 12,300 firings. It may be the checker's timing. |
 | While 0.4.0 and this release run together, faults may cost pages and recorded samples. | 44 and 32 pages and 4 rules, in two random runs. Whether 0.4.0 alone does the same was not checked. |
+| One push of many extra series on a steady target may pass its quota. | Once, 160 under a quota of 110. |
+| An import may revive deleted samples if Prometheus has blocks under two hours, none of late samples, and its last was rewritten by `clean_tombstones`. | Read. |

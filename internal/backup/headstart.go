@@ -16,6 +16,12 @@ import (
 func headStart(wal string, own []Block) (int64, error) {
 	start := int64(math.MinInt64)
 	newest, err := newestLogged(wal)
+	longest := tsdb.DefaultBlockDuration
+	for _, b := range own {
+		if b.Compaction.FromOutOfOrder() { // It is as long as a cut, or longer. A rewritten block has forgotten that length.
+			longest = min(longest, b.MaxTime-b.MinTime)
+		}
+	}
 	for _, b := range own {
 		c, end := b.Compaction, b.MaxTime
 		if c.FromOutOfOrder() || c.FromStaleSeries() || c.FromSelectedSeries() {
@@ -23,7 +29,7 @@ func headStart(wal string, own []Block) (int64, error) {
 		}
 		if len(c.Parents) > 0 && newest != math.MinInt64 {
 			last := c.Parents[len(c.Parents)-1]
-			length := min(last.MaxTime-last.MinTime, tsdb.DefaultBlockDuration)
+			length := min(last.MaxTime-last.MinTime, longest)
 			for length > 0 && end > b.MinTime && newest < end+length/2 {
 				end -= 1 + ((end-1)%length+length)%length // Cuts are at multiples of it.
 			}

@@ -8,6 +8,9 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/record"
+	"github.com/prometheus/prometheus/tsdb/wlog"
+	"github.com/prometheus/prometheus/util/compression"
 	"github.com/stretchr/testify/require"
 )
 
@@ -70,4 +73,20 @@ func testStretchedBlock(t *testing.T, isCleaned bool) {
 	}
 	require.Len(t, shown, 290+5+10-21)
 	require.Equal(t, shown, imported)
+}
+
+// Blocks are cut every half hour here, and the log passes the last cut by 20 minutes.
+func TestARewrittenBlockEndsAtACutIfBlocksAreShort(t *testing.T) {
+	const minute = 60_000
+	log, err := wlog.New(nil, nil, t.TempDir(), compression.None)
+	require.NoError(t, err)
+	require.NoError(t, log.Log(new(record.Encoder).Samples([]record.RefSample{{T: 290 * minute}}, nil)))
+	require.NoError(t, log.Close())
+	var rewritten, late Block
+	rewritten.MaxTime, rewritten.Compaction.Parents = 270*minute, []tsdb.BlockDesc{{MaxTime: 270 * minute}}
+	late.MinTime, late.MaxTime = 270*minute, 300*minute
+	late.Compaction.SetOutOfOrder()
+	start, err := headStart(log.Dir(), []Block{rewritten, late})
+	require.NoError(t, err)
+	require.EqualValues(t, 270*minute, start)
 }

@@ -8,6 +8,8 @@ If Prometheus merges it with ordinary ones, the result has no mark of it, and se
 **Fix.** Prometheus cuts a block off its head only once it has a sample half a block later. So `headStart` moves a merged block's end back until the log passes it by so much.
 
 **What the first fix missed,** as the model that tested it found: a block that `clean_tombstones` has rewritten has one parent, and the fix asked for two.
+Allowing one then revived 21 deleted samples where Prometheus' blocks were under two hours, since that parent does not tell their length. A later tester found that, and took the length from a block of late samples.
+`TestARewrittenBlockEndsAtACutIfBlocksAreShort`. With short blocks and no block of late samples, a rewritten one can still be misjudged; that was not run.
 
 **Not chosen.** Reading the whole log, which revives samples that were deleted after their block was cut.
 

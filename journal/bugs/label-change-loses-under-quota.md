@@ -43,12 +43,15 @@ With one replica 5 s late, 32 tenants lost 8,840 samples before the fix, and 10,
 
 **Tests.** `TestANewTargetGetsInWhileAnotherMayHaveGone`, `TestAnOverlapOfTwoTargetsIsRefusedAndCostsTheNextNothing`.
 
-## Two bugs that this caused
+## Three bugs that this caused
 
-The model that tested the fix found both.
+Models that tested the fix found them.
 
 - A job pushed 60 series once, past the quota, as a new target. They counted for five minutes, and no review evicts a series that never writes again. So another target's changed series lost 1,140 samples.
   A new target's series now hold no place against others until their second sample. That model wrote the change. `TestOnePushOfANewTargetKeepsNoOtherSeriesSuccessorOut`.
+- Open: if a label changes between an added target's first and second scrape, the successors are evicted first, as the last to get in. Each of three tenants lost 380 samples in 95 s.
+  Numbering a new target at its second sample lost none, but one tenant's added target was then never cut back, for no known cause. The fix stays, since this takes a tenant that is over its quota, and the old loss took only a rollout.
+  `TestKnownAnAddedTargetEvictsTheSuccessorsThatCameAfterIt`.
 - Open: if the gateway restarts just after it has cut an added target back, that target stays, at 180 series under a quota of 110. Only its memory knew of the eviction, as with [late series](late-series-pass-the-quota.md).
   The fix stays, since lost samples are worse.
 

@@ -2,6 +2,7 @@ package limit
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -222,4 +224,19 @@ func TestOnePushOfANewTargetKeepsNoOtherSeriesSuccessorOut(t *testing.T) {
 		c.change(func() { c.overdue, c.unproved = 3, int64(len(pushed)) })
 		require.Zero(t, c.write(t, 10, 20, 3))
 	})
+}
+
+func TestKnownAnAddedTargetEvictsTheSuccessorsThatCameAfterIt(t *testing.T) {
+	added, successors := keysFrom(100, 6), keysFrom(200, 2)
+	p := probation{series: map[Key]standing{}}
+	p.noteAdmitted(Claim{Quota: 11, Newest: 1000}, added, ofReplacement)
+	p.noteAdmitted(Claim{Quota: 11, Newest: 2000}, successors, ofEnds)
+	keys, admissions := p.keys()
+	p.evict(Audit{Proved: 16, Keys: keys}, 11, 3000, admissions)
+	require.Len(t, p.evicted(keys), 5)
+	var broken error
+	if len(p.evicted(successors)) > 0 {
+		broken = errors.New("series that only took their predecessors' places have gone before the added target's")
+	}
+	knownbug.Open(t, "label-change-loses-under-quota", broken)
 }
