@@ -18,14 +18,16 @@ type Level uint32
 const (
 	// Tagged is the level of 0.4.0. Earlier releases have none.
 	Tagged Level = 1
-	// Mended has the messages, files and results of log entries that the fixes of 0.4.0's bugs need.
+	// Mended is the level of 0.5.0.
 	Mended Level = 2
+	// Grown has the messages, files and results of log entries that are newer than 0.5.0.
+	Grown Level = 3
 )
 
 // This release can work in a cluster at any level from Oldest to Newest. It reads the stored data of all earlier levels too.
 const (
 	Oldest = Tagged
-	Newest = Mended
+	Newest = Grown
 )
 
 // Check fails with wire.ErrVersion if only a later release can work at l.
