@@ -34,7 +34,6 @@ type Alerted struct {
 // group's limit clears them all, as in Prometheus. doubts may be nil.
 func (e *Evaluator) Alert(ctx context.Context, task Task, before []alert.Alert, doubts *Doubts) (Alerted, error) {
 	a := alerter{expander: expander{Evaluator: e, ctx: ctx, rule: task.Rule}, doubts: doubts, out: newAppender(SeriesOf(before).With(task.Lingering))}
-	a.endsCleared = task.EndsCleared
 	if err := a.run(task, before); err != nil {
 		return Alerted{}, err
 	}
@@ -61,8 +60,7 @@ type alerter struct {
 	admission admission
 	out       *appender // nil in a backtest, which needs neither samples nor annotations
 	// latest has the last sample of each alert. Annotations are expanded from that alone, since templates are costly.
-	latest      map[uint64]promql.Sample
-	endsCleared bool // as in Task
+	latest map[uint64]promql.Sample
 }
 
 func (a *alerter) run(task Task, before []alert.Alert) error {
@@ -157,9 +155,6 @@ func (a *alerter) clear(at int64, active []alert.Alert) {
 	}
 	a.annotate(a.Resolved[first:])
 	a.Active = nil
-	if a.endsCleared {
-		a.out.endStep(at - a.rule.Group.Offset)
-	}
 }
 
 // annotate fills in the annotations of the alerts that the task has seen.

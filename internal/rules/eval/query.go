@@ -56,8 +56,6 @@ type Task struct {
 	Live bool // as in Query
 	// Lingering is that of the last Alerted, for an alerting rule.
 	Lingering []labels.Labels
-	// EndsCleared asks for stale markers in place of lingering series, since the rule's next owner may not know of those.
-	EndsCleared bool
 	// Reserve, if set, is asked for the memory of each new alert. Those that it refuses are left out.
 	Reserve func(bytes int64) bool
 	// MaxSamples, if set, ends the task early, after the time at which its output reaches that size.

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -40,7 +39,7 @@ func (r *round) keepBookmarks(ctx context.Context, t *task) {
 			state.Bookmarks = append(state.Bookmarks, b)
 		}
 	}
-	if state.Replay != nil && r.cfg.Cluster.Level() >= level.Mended {
+	if state.Replay != nil {
 		r.addBookmarks(ctx, t)
 	}
 }

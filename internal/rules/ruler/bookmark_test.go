@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/level"
 )
 
 const alertsOnErrors = `{record: n, expr: max(errors)}, {alert: Direct, expr: errors == 2, for: 10s}, {alert: Chained, expr: n == 2}, {alert: Never, expr: errors > 2}`
@@ -110,22 +108,17 @@ func TestASenderThatIsLostWithItsGatewayDelaysNoOthersFiring(t *testing.T) {
 }
 
 func TestARuleKeepsABookmarkOnlyForSeriesThatHaveStopped(t *testing.T) {
-	for l, want := range map[level.Level]int{level.Tagged: 0, level.Mended: 1} {
-		t.Run(fmt.Sprint("level ", l), func(t *testing.T) {
-			scenario(t, `{alert: Stopped, expr: errors > 1}, {alert: GoesOn, expr: load > 1}`, func(t *testing.T, g *gateway) {
-				g.locked(func() { g.level = l })
-				g.send("load", 1, -time.Minute, time.Hour)
-				go g.sendThrough("b").kill()
-				time.Sleep(2 * time.Minute)
-				require.Len(t, g.state("Stopped").Bookmarks, want)
-				require.Empty(t, g.state("GoesOn").Bookmarks)
+	scenario(t, `{alert: Stopped, expr: errors > 1}, {alert: GoesOn, expr: load > 1}`, func(t *testing.T, g *gateway) {
+		g.send("load", 1, -time.Minute, time.Hour)
+		go g.sendThrough("b").kill()
+		time.Sleep(2 * time.Minute)
+		require.Len(t, g.state("Stopped").Bookmarks, 1)
+		require.Empty(t, g.state("GoesOn").Bookmarks)
 
-				g.load(groupOf("g", `{alert: Stopped, expr: errors == 0}`))
-				g.send("errors", 0, -2*time.Minute, -time.Minute)
-				g.send("errors", 1, -time.Minute, time.Hour)
-				time.Sleep(2 * time.Minute)
-				require.Empty(t, g.notices("Stopped"), "it had another expression then")
-			})
-		})
-	}
+		g.load(groupOf("g", `{alert: Stopped, expr: errors == 0}`))
+		g.send("errors", 0, -2*time.Minute, -time.Minute)
+		g.send("errors", 1, -time.Minute, time.Hour)
+		time.Sleep(2 * time.Minute)
+		require.Empty(t, g.notices("Stopped"), "it had another expression then")
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/mirror"
@@ -16,7 +15,7 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
-// maxDecidedSeries is the most series of a result that is saved before it is written, until level.Mended lets a State have parts.
+// maxDecidedSeries is the most series of a result that is saved even though the round cannot write it.
 const maxDecidedSeries = 20_000
 
 // Result is the outcome of some consecutive evaluations of a rule.
@@ -38,7 +37,7 @@ func (r *round) decide(ctx context.Context, tasks []*task) bool {
 	open := slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool {
 		series := len(t.output.Samples) + len(t.output.Stale)
 		isLarge := series > r.decidedSeries
-		if isLarge && (r.cfg.Cluster.Level() < level.Mended || r.writeErr != nil) { // After that error it is not written.
+		if isLarge && r.writeErr != nil { // After that error it is not written.
 			return true
 		}
 		return (t.decided && !r.unsaved) || series == 0
@@ -65,8 +64,7 @@ func (r *round) decide(ctx context.Context, tasks []*task) bool {
 		t.decided = true
 		r.next.Rules[t.Rule.ID] = deciding.Rules[t.Rule.ID]
 		r.changed = true
-		canWait := !t.Rule.Alerting || t.output.Len() <= maxUnwritten || r.cfg.Cluster.Level() >= level.Mended
-		if err != nil && canWait {
+		if err != nil {
 			t.unwritten = errUndecided
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -56,7 +55,7 @@ func (e *editions) ruleAt(rule *ruleset.Rule, at int64) (_ *ruleset.Rule, until 
 }
 
 func (w *worker) editionsToSave() []Edition {
-	if len(w.editions.earlier) == 0 || w.cfg.Cluster.Level() < level.Mended {
+	if len(w.editions.earlier) == 0 {
 		return nil
 	}
 	return slices.Clone(w.editions.earlier)

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/level"
 )
 
 // editedFile returns the nth form of some rules. Only the first fires for errors of 2, and only the others' Lowered would.
@@ -51,13 +49,6 @@ func (g *gateway) requireForms(edits ...time.Time) {
 func TestAnEditLeavesTheTimesThatRulesOweToTheirEarlierForm(t *testing.T) {
 	for name, between := range map[string]func(*gateway) *gateway{
 		"with one owner": func(g *gateway) *gateway { return g },
-		"before an upgrade is finalized": func(g *gateway) *gateway {
-			g.locked(func() { g.level = level.Tagged })
-			time.Sleep(10 * time.Second)
-			rule, _ := g.rule("edited")
-			require.Empty(g.t, g.ruler.savedState(rule.Group.Key).Editions)
-			return g
-		},
 		"with a new owner": func(g *gateway) *gateway {
 			g.kill()
 			return g.start("b", 0, nil)

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/register"
 )
 
 func TestAnEditOfItsNamesakesLeavesAnAlertAlone(t *testing.T) {
@@ -97,7 +97,9 @@ func TestASavedAlertIsHeldForAnHourAlsoInAnOutage(t *testing.T) {
 
 func TestAGroupWithTooManyAlertsToSaveSaysSoAndHoldsUpNoReader(t *testing.T) {
 	scenario(t, "", func(t *testing.T, g *gateway) {
-		g.locked(func() { g.level = level.Tagged }) // whose limit is the lower one
+		g.kill()
+		g.stateBytes = register.MaxValueBytes
+		g = g.start("b", 0, nil)
 		const pods = 900
 		noise := make([]byte, 15_000)
 		random := rand.NewChaCha8([32]byte{})

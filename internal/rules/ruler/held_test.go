@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"encoding/json"
 	"fmt"
 	"math"
 	"testing"
@@ -9,8 +8,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/level"
 )
 
 func TestTheFirstSecondsOfAnOutageLeaveNoDip(t *testing.T) {
@@ -224,52 +221,6 @@ func TestAFiringBehindASilentGatewayIsSent(t *testing.T) {
 				require.NotEmpty(t, g.notices("High"))
 				require.Empty(t, g.notices("Higher"))
 				require.Nil(t, g.state("High").Replay)
-			})
-		})
-	}
-}
-
-func TestAGatewayTellsOfSendersOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
-	scenario(t, `{alert: Always, expr: vector(1)}`, func(t *testing.T, g *gateway) {
-		time.Sleep(20 * time.Second)
-		g.locked(func() {
-			g.holding = true
-			g.blind = true
-		})
-		g.ruler.held.heard(g.ruler.elapsed(), "silent", SenderReport{Any: true})
-		time.Sleep(2 * reportFor)
-		replyAt := func(l level.Level) string {
-			g.locked(func() { g.level = l })
-			reply, err := json.Marshal(g.ruler.Answer(PeerRequest{}))
-			require.NoError(t, err)
-			return string(reply)
-		}
-		before, after := replyAt(level.Tagged), replyAt(level.Mended)
-		for _, field := range []string{`"senders"`, `"silences"`, `"running"`, `"holding"`, `"alert_bytes"`} {
-			require.NotContains(t, before, field)
-			require.Contains(t, after, field)
-		}
-	})
-}
-
-func TestNoRuleWaitsForAGatewayThatHasNotToldOfSenders(t *testing.T) {
-	for silent, other := range map[string]string{"a": "b", "b": "a"} {
-		t.Run(silent, func(t *testing.T) {
-			scenario(t, "", func(t *testing.T, g *gateway) {
-				g.locked(func() { g.level = level.Tagged })
-				g.start("b", 0, nil)
-				killed, left := g.gateways[silent], g.gateways[other]
-				g.locked(func() { killed.holding = true })
-				g.load(`groups: [{name: g, interval: 1s, rules: [{record: n, expr: "sum(errors)"}]}]`)
-				g.send("errors", 1, -time.Minute, time.Minute)
-				time.Sleep(59 * time.Second)
-				left.requireOnTime("n", 10*time.Second)
-				go killed.kill()
-				time.Sleep(36 * time.Second)
-				left.requireOnTime("n", 10*time.Second)
-				g.start(silent, 0, nil)
-				time.Sleep(20 * time.Second)
-				left.requireOnTime("n", 10*time.Second)
 			})
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
@@ -77,7 +76,7 @@ func (r *Ruler) noteStuck(reply PeerReply) {
 	case reply.Holding:
 		r.writes.peerStuckUntil.Store(until)
 	case !reply.Stuck || reply.Standing != schedule.Synced:
-	case reply.Reach.Hampered && r.cfg.Cluster.Level() >= level.Mended: // An earlier release never says that it is Holding.
+	case reply.Reach.Hampered:
 		r.writes.doubtUntil.Store(until)
 	default:
 		r.writes.peerStuckUntil.Store(until)

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/register"
 )
 
@@ -31,21 +30,13 @@ type part struct {
 	Version register.Version `json:"version"`
 }
 
-// stateLimit returns the most bytes that an encoded State may have.
-func (r *Ruler) stateLimit() int {
-	if r.cfg.Cluster.Level() < level.Mended {
-		return register.MaxValueBytes
-	}
-	return maxStateBytes
-}
-
 // putState replaces the version w.base of the group's State. value is the encoding of state.
 func (w *worker) putState(ctx context.Context, state *State, value []byte) (register.Version, error) {
-	if size, _ := s2.DecodedLen(value); size > maxDecodedBytes || len(value) > maxStateBytes {
+	if size, _ := s2.DecodedLen(value); size > maxDecodedBytes || len(value) > w.stateBytes {
 		return 0, fault.Limit("it takes %d MiB", size>>20)
 	}
 	var parts []part
-	if len(value) > w.partBytes && w.cfg.Cluster.Level() >= level.Mended {
+	if len(value) > w.partBytes {
 		var err error
 		if parts, err = w.putParts(ctx, value); err != nil {
 			return 0, err

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
@@ -28,9 +27,6 @@ type PeerReply struct {
 	Reach    schedule.Reach    `json:"reach"`
 	Stuck    bool              `json:"stuck,omitempty"`  // some shard takes no writes from it
 	States   map[string][]byte `json:"states,omitempty"` // encoded, by ruleset.Key
-
-	// The rest needs level.Mended.
-
 	// Holding says that it is Stuck, and that senders wait for it.
 	Holding bool `json:"holding,omitempty"`
 	// AlertBytes is the memory of its groups' alerts.
@@ -45,14 +41,12 @@ type PeerReply struct {
 func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Reach: r.reach()}
 	reply.Stuck = r.stuck()
-	if r.cfg.Cluster.Level() >= level.Mended {
-		reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
-		reply.AlertBytes = r.alerts.own()
-		reply.Senders = r.cfg.Cluster.Senders()
-		reply.Senders.Running = r.elapsed()
-		_, seen := r.held.look(reply.Senders.Running)
-		reply.Silences = shifted(seen, -reply.Senders.Running.Milliseconds())
-	}
+	reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
+	reply.AlertBytes = r.alerts.own()
+	reply.Senders = r.cfg.Cluster.Senders()
+	reply.Senders.Running = r.elapsed()
+	_, seen := r.held.look(reply.Senders.Running)
+	reply.Silences = shifted(seen, -reply.Senders.Running.Milliseconds())
 	if !req.States {
 		return reply
 	}

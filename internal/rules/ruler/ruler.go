@@ -116,6 +116,7 @@ type Ruler struct {
 	pairs         pairWatch
 	decidedSeries int // maxDecidedSeries, but for tests
 	partBytes     int // maxPartBytes, likewise
+	stateBytes    int // maxStateBytes, likewise
 	// anyRefused says that some rule has been refused lately.
 	anyRefused atomic.Bool
 
@@ -135,7 +136,7 @@ type Ruler struct {
 func New(cfg Config) *Ruler {
 	r := &Ruler{
 		cfg: cfg, started: time.Now(), backlog: semaphore.NewWeighted(backlogPoints),
-		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries, partBytes: maxPartBytes,
+		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries, partBytes: maxPartBytes, stateBytes: maxStateBytes,
 		compileNow: make(chan struct{}, 1), compiling: make(chan struct{}, 1),
 		logs:    rate.NewLimiter(1, 20),
 		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},

@@ -11,8 +11,6 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/level"
 )
 
 const steadyRules = `{record: n, expr: "sum(count_over_time(errors[20s])) / 2"}, {alert: Silent, expr: "absent_over_time(errors[20s])"}`
@@ -96,25 +94,20 @@ func TestAGatewayThatIsCutOffFromSomeShardsMakesNoOutage(t *testing.T) {
 }
 
 func TestRulesWaitForASenderWhoseOnlyGatewayIsCutOff(t *testing.T) {
-	for name, l := range map[string]level.Level{"it says so": level.Mended, "it is of an earlier release": level.Tagged} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, "", func(_ *testing.T, g *gateway) {
-				g.loadWithOffset(steadyRules)
-				other := g.start("b", 0, nil)
-				g.send("errors", 1, -time.Minute, time.Minute)
-				time.Sleep(time.Minute)
-				g.locked(func() {
-					g.level = l
-					other.blind = true
-					other.holding = l == level.Mended
-				})
-				time.Sleep(2 * time.Minute)
-				g.locked(func() { other.blind = false })
-				g.catchUp(2 * time.Minute)
-				g.requireNoGap()
-			})
+	scenario(t, "", func(_ *testing.T, g *gateway) {
+		g.loadWithOffset(steadyRules)
+		other := g.start("b", 0, nil)
+		g.send("errors", 1, -time.Minute, time.Minute)
+		time.Sleep(time.Minute)
+		g.locked(func() {
+			other.blind = true
+			other.holding = true
 		})
-	}
+		time.Sleep(2 * time.Minute)
+		g.locked(func() { other.blind = false })
+		g.catchUp(2 * time.Minute)
+		g.requireNoGap()
+	})
 }
 
 func TestAStaleMarkerCountsForAWholeOutage(t *testing.T) {

@@ -44,13 +44,13 @@ type State struct {
 	Resolved []Notice             `json:"resolved,omitempty"`
 	Removed  []removedSeries      `json:"removed,omitempty"`
 	Timing
-	// Earlier is dropped by a gateway of level.Tagged, which sends only the latest firing of each alert.
+	// Earlier is the firings that wait for their turn, since a later one has the same labels.
 	Earlier []earlierFiring `json:"earlier,omitempty"`
-	// Parts is set only in an outline. It needs level.Mended.
+	// Parts is set only in an outline.
 	Parts []part `json:"parts,omitempty"`
-	// Editions needs level.Mended too. Until then only the owner that saw an edit knows them.
+	// Editions is the earlier texts of the group that still owe evaluations.
 	Editions []Edition `json:"editions,omitempty"`
-	// Told is the time up to which an owner was there to send what Resolved and Earlier had due. It needs level.Mended too.
+	// Told is the time up to which an owner was there to send what Resolved and Earlier had due.
 	Told int64 `json:"told,omitempty"`
 }
 
@@ -80,12 +80,11 @@ type RuleState struct {
 	// Unwritten lets an alerting rule go on while the cluster takes no samples, as when its disks are full.
 	Unwritten []sampleRun `json:"unwritten,omitempty"`
 
-	// Lingering is the series of alerts that a limit has cleared. The next result ends them. It needs level.Mended.
+	// Lingering is the series of alerts that a limit has cleared. The next result ends them.
 	Lingering []labels.Labels `json:"lingering,omitempty"`
-	// Bookmarks needs level.Mended too.
-	Bookmarks []Bookmark `json:"bookmarks,omitempty"`
+	Bookmarks []Bookmark      `json:"bookmarks,omitempty"`
 
-	// A gateway of level.Tagged drops the rest, and does as it always did. The fields above must hold without them.
+	// A State that 0.4.0 saved lacks the rest.
 	Text ruleText `json:"text,omitzero"`
 	// Decided is the result of the evaluations after Done, if its samples may not all be stored yet.
 	Decided     *Result      `json:"decided,omitempty"`

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/pulse"
 )
@@ -135,6 +134,7 @@ func (g *gateway) dieAfterLargeResult() (next *gateway, pod string) {
 	})
 	g.kill()
 	time.Sleep(10 * time.Second)
+	g.stateBytes = 0
 	next = g.start("b", 0, nil)
 	time.Sleep(3 * time.Minute)
 	return next, pod
@@ -172,7 +172,7 @@ func TestAlertsThatAreSavedInPartsGoOnAndLeaveNoPart(t *testing.T) {
 
 func TestSeriesEndThatWereWrittenWithoutBeingSaved(t *testing.T) {
 	forLeaderRules(t, func(t *testing.T, g *gateway, metric string) {
-		g.locked(func() { g.level = level.Tagged })
+		g.stateBytes = 1 // No State of the gateway that dies fits.
 		g, pod := g.dieAfterLargeResult()
 		require.False(t, g.isLive(fmt.Sprintf("%s{pod=%q}", metric, pod)))
 		g.requireOneAtEachTime("busiest", metric, 1)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -141,7 +140,6 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	t.first.Span = span
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
-	t.first.EndsCleared = r.cfg.Cluster.Level() < level.Mended
 	doubts := r.cfg.Doubts(t.first, r.senders(t), t.state.Alerts, t.unconfirmed(provisional))
 	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, doubts)
 	if err == nil {

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/eval"
 )
 
@@ -24,7 +23,7 @@ type sampleRun struct {
 	Labels labels.Labels `json:"labels"`
 	Time   int64         `json:"time"` // of the first
 	Bits   uint64        `json:"bits"`
-	// More samples follow the first, Step apart. Both need level.Mended.
+	// More samples follow the first, Step apart.
 	More int   `json:"more,omitempty"`
 	Step int64 `json:"step,omitempty"`
 }
@@ -33,7 +32,7 @@ func (r sampleRun) at(i int) int64 { return r.Time + int64(i)*r.Step }
 
 // earlierSamples returns how many of a rule's unwritten samples a task takes. It is none if they would only have to wait again.
 func (r *round) earlierSamples() int {
-	if r.canSave() || r.isTooLarge() || r.cfg.Cluster.Level() < level.Mended {
+	if r.canSave() || r.isTooLarge() {
 		return writePoints
 	}
 	return 0
@@ -48,12 +47,9 @@ func (r *round) unwrittenAfter(t *task) []sampleRun {
 		}
 	}
 	sortRuns(runs)
-	limit := maxUnwritten
-	if r.cfg.Cluster.Level() >= level.Mended {
-		runs = joinRuns(runs, r.group.Grid.Interval)
-		alerts := max(len(t.state.Alerts), len(t.result.State.Alerts))
-		limit = max(limit+runsPerAlert*alerts, len(t.state.Unwritten))
-	}
+	runs = joinRuns(runs, r.group.Grid.Interval)
+	alerts := max(len(t.state.Alerts), len(t.result.State.Alerts))
+	limit := max(maxUnwritten+runsPerAlert*alerts, len(t.state.Unwritten))
 	return runs[max(0, len(runs)-limit):]
 }
 

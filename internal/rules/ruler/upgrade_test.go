@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/mirror"
 )
@@ -35,25 +34,9 @@ func (g *gateway) passThroughEarlierRelease() *gateway {
 	return g.start("b", 0, nil)
 }
 
-func TestBeforeAnUpgradeIsFinalizedALimitLeavesNoSeriesOpen(t *testing.T) {
-	scenario(t, "", func(t *testing.T, g *gateway) {
-		g.locked(func() { g.level = level.Tagged })
-		g.load(groupOf("g, limit: 1", `{alert: High, expr: load > 1}`))
-		g.sendLoad("a", 2, 0, 90*time.Second)
-		g.sendLoad("b", 2, time.Minute, 90*time.Second)
-		time.Sleep(90 * time.Second)
-		g = g.passThroughEarlierRelease()
-		g.sendLoad("a", 0, 0, time.Minute)
-		g.sendLoad("b", 0, 0, time.Minute)
-		time.Sleep(30 * time.Second)
-		require.False(t, g.isLive("ALERTS"))
-	})
-}
-
 func TestAStateHoldsWithoutItsSavedResult(t *testing.T) {
 	const rules = `{record: total, expr: (total or vector(0)) + 1}, {alert: High, expr: load > 5}, {alert: High, expr: load < 5}`
 	scenario(t, rules, func(t *testing.T, g *gateway) {
-		g.locked(func() { g.level = level.Tagged })
 		g.sendLoad("a", 9, 0, time.Hour)
 		g.sendLoad("b", 1, 0, time.Hour)
 		time.Sleep(time.Minute)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/mirror"
@@ -194,7 +193,7 @@ func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 	if r.next.takeTurns(r.now, w.Now().UnixMilli()) {
 		r.changed = true
 	}
-	if w.cfg.Cluster.Level() >= level.Mended && r.next.noteTold(r.now) {
+	if r.next.noteTold(r.now) {
 		r.changed = true
 	}
 	if !r.changed && !w.unsaved {
@@ -224,7 +223,7 @@ func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 }
 
 func (w *worker) save(ctx context.Context) error {
-	fitting, value := w.state.encodeToFit(w.stateLimit())
+	fitting, value := w.state.encodeToFit(w.stateBytes)
 	w.tooLarge = fitting != w.state
 	err := w.put(ctx, fitting, value)
 	if fault.KindOf(err) == fault.KindLimit && !w.unsaved {

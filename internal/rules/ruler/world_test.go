@@ -40,6 +40,7 @@ type world struct {
 	t               *testing.T
 	memory          int64             // of the gateways that start
 	resultsAreLarge bool              // for those too
+	stateBytes      int               // likewise, if set
 	externalLabels  map[string]string // of the gateways that start
 
 	mu        sync.Mutex
@@ -106,6 +107,7 @@ func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway
 		g.ruler.decidedSeries = 0
 		g.ruler.partBytes = 400
 	}
+	g.ruler.stateBytes = cmp.Or(w.stateBytes, maxStateBytes)
 	if disk != nil {
 		require.NoError(w.t, g.ruler.Mirror().Load(disk))
 	}
