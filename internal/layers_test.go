@@ -15,7 +15,7 @@ const (
 	gatewayReads = "./read/gateway"
 	sharedReads  = "./read/shared"
 	nodeReads    = "./read/node"
-	forTests     = "./wire/wiretest ./store/storetest ./store/tile/tiletest ./write/routetest ./write/sim ./read/corpus ./read/oracle ./bench/benchtest ./bucket/object/objecttest ./bubble ./knownbug"
+	forTests     = "./wire/wiretest ./store/storetest ./store/tile/tiletest ./write/routetest ./write/sim ./read/corpus ./read/oracle ./bench/benchtest ./bucket/object/objecttest ./bubble ./knownbug ./suite"
 )
 
 // imports returns what each package under internal/ imports, tests aside, with our own packages' prefix cut off.

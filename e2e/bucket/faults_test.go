@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -20,6 +19,7 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // relay forwards connections to an address. It holds their bytes while cut is locked.
@@ -55,14 +55,15 @@ func (d *dynasty) spoilBucket() {
 	kind := kinds[d.rng.IntN(len(kinds))]
 	shard := fmt.Sprintf("shards/%04d", d.rng.IntN(8))
 	d.log("the bucket is %s", kind)
+	luck := suite.NamedRand(kind + shard)
 	d.gate.set(func(w http.ResponseWriter, r *http.Request) bool {
-		isUnlucky := rand.IntN(3) == 0
+		isUnlucky := luck.IntN(3) == 0
 		switch {
 		case kind == "down", kind == "down for one shard" && strings.Contains(r.URL.Path, shard):
 		case kind == "hanging":
 			pulse.Sleep(r.Context(), 12*time.Second)
 		case kind == "slow":
-			time.Sleep(rand.N(time.Second))
+			time.Sleep(suite.Duration(luck, time.Second))
 			return false
 		case kind == "full" && r.Method == http.MethodPut:
 			w.WriteHeader(http.StatusInsufficientStorage)
@@ -73,7 +74,7 @@ func (d *dynasty) spoilBucket() {
 			body, _ := io.ReadAll(r.Body)
 			late := r.Clone(context.Background())
 			late.Body = io.NopCloser(bytes.NewReader(body))
-			time.AfterFunc(rand.N(20*time.Second), func() { d.gate.proxy.ServeHTTP(httptest.NewRecorder(), late) })
+			time.AfterFunc(suite.Duration(luck, 20*time.Second), func() { d.gate.proxy.ServeHTTP(httptest.NewRecorder(), late) })
 		case kind == "cutting replies short" && isUnlucky && r.Method == http.MethodGet:
 			d.gate.proxy.ServeHTTP(halfWriter{w}, r)
 			return true

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var (
@@ -83,7 +83,7 @@ func BenchmarkThirteenMonths(b *testing.B) {
 
 // loadYear writes counters with random increments, a day at a time, and returns how many samples.
 func loadYear(b *testing.B, clusters ...*rig.Cluster) (samples int) {
-	rng := rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0))
+	rng := suite.Rand(b)
 	now, life := rig.Now(1), podLife.Milliseconds()
 	var writes errgroup.Group
 	writes.SetLimit(8)

@@ -3,7 +3,6 @@ package operate
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/tenant/usage"
 )
 
@@ -41,9 +41,7 @@ func finalReply(c rig.Client, series []promql.Series) (reply rig.Reply) {
 
 func TestATenantWithinItsQuotaLosesNothing(t *testing.T) {
 	rig.Parallel(t)
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	rng := rand.New(rand.NewPCG(seed, 0))
+	rng := suite.Rand(t)
 	c := rig.Start(t, rig.Options{Gateways: 2})
 	shop := c.Of("shop")
 	must := func(out rig.Output) { require.Zero(t, out.Code, out.Err) }

@@ -23,6 +23,7 @@ import (
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var (
@@ -35,6 +36,7 @@ var (
 type twins struct {
 	*rig.Cluster
 	ctx       context.Context
+	rng       *rand.Rand
 	hasFaults bool
 	compared  atomic.Int64
 	deletes   atomic.Bool // one sender should, soon
@@ -42,7 +44,7 @@ type twins struct {
 
 func startTwins(c *rig.Cluster, senders []*sender, hasFaults bool) (tw *twins, stop func()) {
 	ctx, cancel := context.WithCancelCause(c.T.Context())
-	tw = &twins{Cluster: c, ctx: ctx, hasFaults: hasFaults}
+	tw = &twins{Cluster: c, ctx: ctx, rng: suite.Rand(c.T), hasFaults: hasFaults}
 	var running sync.WaitGroup
 	for _, s := range senders {
 		running.Go(func() {
@@ -100,7 +102,7 @@ func (tw *twins) round(s *sender) error {
 // insist repeats a request through any gateways, if there are faults to blame for its failure.
 func (tw *twins) insist(send func(rig.Client) rig.Reply) (rig.Reply, error) {
 	for {
-		r := send(tw.At(tw.Gateways[rand.IntN(len(tw.Gateways))].HTTP))
+		r := send(tw.At(tw.Gateways[tw.rng.IntN(len(tw.Gateways))].HTTP))
 		if r.Code/100 == 2 {
 			return r, nil
 		}

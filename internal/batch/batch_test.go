@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/wire"
 )
 
 func TestFloatsKeepEveryBit(t *testing.T) {
 	values := rapid.OneOf(rapid.Map(rapid.Uint64(), math.Float64frombits), rapid.Map(rapid.Int64(), func(i int64) float64 { return float64(i) }),
 		rapid.SampledFrom([]float64{math.Copysign(0, -1), math.Float64frombits(value.StaleNaN), math.Inf(1), 1 << 53, 1<<53 - 1}))
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		var b Builder
 		want := make([]Float, rapid.IntRange(0, 40).Draw(t, "n"))
 		for i := range want {

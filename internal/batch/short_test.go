@@ -9,10 +9,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestDefinesThatShareLabelsComeBackWhole(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		text := rapid.SampledFrom([]string{"a", "b", strings.Repeat("x", 122), strings.Repeat("x", 125), strings.Repeat("y", 300)})
 		var (
 			b    Builder
@@ -36,7 +38,7 @@ func TestDefinesThatShareLabelsComeBackWhole(t *testing.T) {
 }
 
 func TestRunsOfOneSeriesComeBackBitForBit(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		var (
 			b    Builder
 			want []Float

@@ -10,12 +10,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestABacklogGivesWhatSingleExemplarsDo(t *testing.T) {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	rng := rand.New(rand.NewPCG(seed, 0))
+	rng := suite.Rand(t)
 	var merged, single Table
 	for range 100 {
 		var entry []Series
@@ -52,9 +52,7 @@ func TestMergesKeepChunksFull(t *testing.T) {
 
 // A table that is read from a checkpoint has other chunks. Which of two twins stays must not depend on those.
 func TestABacklogOfTwinsGivesTheSameAfterACheckpoint(t *testing.T) {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	rng := rand.New(rand.NewPCG(seed, 0))
+	rng := suite.Rand(t)
 	var table Table
 	for range 50 {
 		var entry []Series

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -52,9 +52,7 @@ func restore(t *testing.T, sn Snapshot) Table {
 }
 
 func TestATableAgreesWithASet(t *testing.T) {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	rng := rand.New(rand.NewPCG(seed, 0))
+	rng := suite.Rand(t)
 	var table Table
 	set := map[fact]bool{}
 	sorted := func(format string) []fact {

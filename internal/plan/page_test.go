@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func numbered(id ID) *leaf.Leaf {
@@ -54,7 +55,7 @@ func randomDelta(t *rapid.T, p *Plan, list []*Summary) (d Delta, next []*Summary
 }
 
 func TestPagesHoldWhatAListWould(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		var list, before []*Summary
 		opened, closed := Empty(), Empty() // as on a gateway, and as on a node
 		sub := Subset{Metric: func(m string) bool { return m < "m3" }, Selector: func(_ string, ms []*labels.Matcher) bool { return !strings.Contains(fmt.Sprint(ms), "9") }}

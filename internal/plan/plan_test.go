@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func firstVersion(t require.TestingT) (*Plan, Delta) {
@@ -67,7 +68,7 @@ func TestAWindowReachesWhatItsPartsReach(t *testing.T) {
 			Span: rapid.Int64Range(1, 20).Draw(t, "span") * 100_000, Lag: rapid.Int64Range(0, 2).Draw(t, "lag") * 100_000,
 		}
 	})
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		outer, inner, now := window.Draw(t, "outer"), window.Draw(t, "inner"), rapid.Int64Range(0, 1e9).Draw(t, "now")
 		if g := inner.Stored(now); g.N > 0 {
 			require.True(t, inner.Reaches(g, now))

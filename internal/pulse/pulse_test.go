@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestChoresFallDueTogether(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		const short, long = 250 * time.Millisecond, time.Second
 		now := time.Unix(0, rapid.Int64Range(0, 4e18).Draw(t, "now"))
 		phase := time.Duration(rapid.Int64Range(0, int64(time.Hour)).Draw(t, "phase"))

@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func randomPattern(rng *rand.Rand, depth int) string {
@@ -29,9 +31,7 @@ func randomPattern(rng *rand.Rand, depth int) string {
 
 // The reference is package regexp on the names as they were written.
 func TestASelectorSelectsItsTenantsMatchingSeriesAndNoOthers(t *testing.T) {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	rng := rand.New(rand.NewPCG(seed, 0))
+	rng := suite.Rand(t)
 	tenants := []ID{Default, "a", "A", "ab", "a.", "(a)*"}
 	metrics := []string{"a", "A", "b", "ab", "ba", "_a", "a_b", "aab", "abab", "a\nb", "a/a", "__tenant__/a/a", "__tenant__"}
 	for range 5000 {

@@ -6,10 +6,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestCopiedLabelsAreThoseThatWouldBeBuilt(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		text := rapid.OneOf(rapid.StringN(0, 5, -1), rapid.StringOfN(rapid.Just('x'), 120, 260, -1))
 		ls := labels.FromMap(rapid.MapOfN(text, text, 0, 3).Draw(t, "labels"))
 		encoded := AppendLabels(nil, ls)

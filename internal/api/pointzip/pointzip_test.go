@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/tidemark/internal/api/promjson"
 	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // zip compresses text in parts of a given size.
@@ -101,9 +102,7 @@ func TestResultsComeBackAndShrink(t *testing.T) {
 
 // The texts are random bytes mixed with copies of earlier ones, so they have matches of every length and distance.
 func TestAnyBytesComeBack(t *testing.T) {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	rng, z := rand.New(rand.NewPCG(seed, 0)), New()
+	rng, z := suite.Rand(t), New()
 	for range 200 {
 		var text []byte
 		for size := rng.IntN(1 << rng.IntN(18)); len(text) < size; {

@@ -16,6 +16,8 @@ import (
 	"github.com/prometheus/prometheus/util/jsonutil"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 // checkFloat also writes f as the second of two points, whose time has a stamp, as the assembly needs.
@@ -31,21 +33,15 @@ func checkFloat(t *testing.T, e *Encoder, f float64) {
 	}
 }
 
-func seeded(t *testing.T) *rand.Rand {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	return rand.New(rand.NewPCG(seed, 0))
-}
-
 func TestFloatsMatchStrconv(t *testing.T) {
 	var encoder Encoder
-	eachHardFloat(seeded(t), func(f float64) { checkFloat(t, &encoder, f) })
+	eachHardFloat(suite.Rand(t), func(f float64) { checkFloat(t, &encoder, f) })
 }
 
 // The assembly writes eight points at once if all their times and values are usual. So each value and time gets such neighbours.
 func TestPointsMatchStrconvAmongOthers(t *testing.T) {
 	var encoder Encoder
-	rng, points := seeded(t), make([]promql.FPoint, 8)
+	rng, points := suite.Rand(t), make([]promql.FPoint, 8)
 	oddTimes := []int64{0, -1.8e12, 1e12 - 1000, 1e12, 1e13 - 1000, 1e13, 1.8e12 - 1000, 1.8e12, 1.8e12 + 1, 1.8e12 + 500, math.MaxInt64}
 	var want []byte
 	eachHardFloat(rng, func(f float64) {
@@ -114,7 +110,7 @@ func TestValuesMatchPrometheus(t *testing.T) {
 	})
 	floats := rapid.OneOf(rapid.Float64(), rapid.SampledFrom([]float64{math.NaN(), math.Inf(1), math.Inf(-1)}))
 	var e Encoder // shared, so that remembered times meet other times
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		at, f, h := rapid.Int64Min(-math.MaxInt64).Draw(t, "t"), floats.Draw(t, "f"), histograms.Draw(t, "h")
 		text := rapid.String().Draw(t, "text")
 		quoted := jsoniter.NewStream(jsoniter.ConfigDefault, nil, 64)

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func wardsByCircles(m *cluster.Map, self cluster.ID) (wards []cluster.ID) {
@@ -21,7 +22,7 @@ func wardsByCircles(m *cluster.Map, self cluster.ID) (wards []cluster.ID) {
 }
 
 func TestWardsAreTheMembersWhoseCirclesHaveTheNode(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		zones := rapid.SliceOfN(rapid.StringMatching(`[a-l]?`), 1, 14).Draw(t, "zones")
 		roles := []cluster.Role{cluster.Node, cluster.Node, cluster.Node, cluster.Gateway, cluster.Controller}
 		m := &cluster.Map{Members: map[cluster.ID]cluster.Member{}}

@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func matcher(t labels.MatchType, name, value string) *labels.Matcher {
@@ -42,7 +44,7 @@ func TestServesAgreesWithGroupingEachSeries(t *testing.T) {
 		}
 		return true
 	}
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		q := anyLeaf.Draw(t, "q")
 		_, ok := q.Lift([]string{"a"}).Serves(q)
 		require.True(t, ok, "a lifted leaf must serve its origin")

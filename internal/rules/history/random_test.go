@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
@@ -44,8 +45,9 @@ func randomRules(r *rand.Rand) string {
 
 func TestAnyBackfillsEqualLiveEvaluation(t *testing.T) {
 	seeds := []uint64{11010652580415042738, 1518842640776613965, 7566561752438591227}
+	more := suite.Rand(t)
 	for range 12 {
-		seeds = append(seeds, rand.Uint64())
+		seeds = append(seeds, more.Uint64())
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

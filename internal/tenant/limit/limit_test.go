@@ -3,7 +3,6 @@ package limit
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -15,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -46,7 +46,9 @@ func newShards() *shards {
 	return c
 }
 
-func travel() { time.Sleep(rand.N(20 * time.Millisecond)) }
+var chance = suite.NamedRand("shards")
+
+func travel() { time.Sleep(suite.Duration(chance, 20*time.Millisecond)) }
 
 func (c *shards) Count(_ context.Context, _ tenant.ID, at int64, keys []Key) (Count, []Key, error) {
 	travel()
@@ -111,7 +113,7 @@ func (c *shards) try(t *testing.T, quota int64, first, n int, backlogAt int64) V
 	if slices.ContainsFunc(wasLive, func(k Key) bool { return refused[k] }) {
 		t.Error("a live series was refused")
 	}
-	time.Sleep(rand.N(2 * time.Second))
+	time.Sleep(suite.Duration(chance, 2*time.Second))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, k := range keys {
@@ -131,7 +133,7 @@ func TestConcurrentWritersGetExactlyTheQuota(t *testing.T) {
 				var writers sync.WaitGroup
 				for range 8 {
 					writers.Go(func() {
-						for _, i := range rand.Perm(offered / 50) {
+						for _, i := range chance.Perm(offered / 50) {
 							refused.Add(int64(c.write(t, 1000, 50*i, 50)))
 						}
 					})

@@ -25,6 +25,7 @@ import (
 
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -169,7 +170,7 @@ func TestPiecesStoreWhatTheWholeWould(t *testing.T) {
 	texts := rapid.SampledFrom([]string{"", "a", "b", "\xff", strings.Repeat("y", route.MaxValueBytes), strings.Repeat("y", 5*route.MaxValueBytes)})
 	values := rapid.SampledFrom([]any{1.0, 2.0, nil, []string{"trace_id", "abc"}, []string{"b", "a"}, tsdbutil.GenerateTestHistogram(2)})
 	bothVersions(t, func(t *testing.T, v Version, _ rig) {
-		rapid.Check(t, func(rt *rapid.T) {
+		suite.Check(t, func(rt *rapid.T) {
 			var points []point
 			for at := range rapid.Int64Range(0, 12).Draw(rt, "points") {
 				points = append(points, point{[]string{"__name__", texts.Draw(rt, "name"), texts.Draw(rt, "label"), texts.Draw(rt, "value")}, at, values.Draw(rt, "v")})

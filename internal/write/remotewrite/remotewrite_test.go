@@ -28,6 +28,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -117,7 +118,7 @@ func TestStoresWhatPrometheusEncodes(t *testing.T) {
 	times := rapid.OneOf(rapid.Int64Range(-1e12, 1e12), rapid.Int64Range(1e12, 1.7e12))
 	texts := rapid.SampledFrom([]string{"", "a", "b", "é.☃", strings.Repeat("x", 200), strings.Repeat("y", route.MaxValueBytes)})
 	bothVersions(t, func(t *testing.T, v Version, _ rig) {
-		rapid.Check(t, func(rt *rapid.T) {
+		suite.Check(t, func(rt *rapid.T) {
 			r, want := newRig(t), map[routetest.Sample]string{}
 			var (
 				points  []point

@@ -1,11 +1,12 @@
 package route
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestEveryBitAndTheLengthCountInAKey(t *testing.T) {
@@ -44,7 +45,7 @@ func TestOrderCountsInAKey(t *testing.T) {
 // The index takes a stripe and a slot from the high bits of the two halves.
 func TestSimilarLabelsSpreadOverTheIndex(t *testing.T) {
 	h, p := newHasher(), make([]byte, 200)
-	at := rand.IntN(len(p) - 1)
+	at := suite.Rand(t).IntN(len(p) - 1)
 	var a, b [64]int
 	for n := range 1 << 16 {
 		p[at], p[at+1] = byte(n), byte(n>>8)

@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -261,8 +262,7 @@ func TestCloseRefusesWaitingWrites(t *testing.T) {
 }
 
 func TestEveryAcknowledgedSampleIsStoredThroughFaults(t *testing.T) {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
+	seed := suite.Seed(t)
 	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
 		var draws atomic.Uint64
 		draw := func(n int) int { return rand.New(rand.NewPCG(seed, draws.Add(1))).IntN(n) }

@@ -18,6 +18,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func numbered(n int) []series {
@@ -55,7 +56,7 @@ func TestTableGrowsUnderReadersAndForgetsIdleKeys(t *testing.T) {
 }
 
 func TestTableAgreesWithAMap(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, func(t *rapid.T) {
 		var tab table
 		all, known, lastUse := numbered(1500), map[Key]place{}, map[Key]int{}
 		for i := range all { // so that stripes fill, and collide
@@ -100,7 +101,7 @@ func TestASenderThatKeepsItsOrderIsSeldomSearchedFor(t *testing.T) {
 	tab.put(list...)
 	some := list[5000:7000]
 	require.Less(t, tab.lookUpSome(some), 10)
-	rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+	suite.Rand(t).Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
 	require.Greater(t, tab.lookUpSome(some), 1900)
 	for range 30 * reorderOneIn {
 		tab.lookUp(some)
@@ -118,7 +119,7 @@ func BenchmarkLookUp(b *testing.B) {
 	}
 	for _, run := range []int{400, 20, 1} {
 		runs := slices.Collect(slices.Chunk(list, run))
-		rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+		suite.Rand(b).Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
 		sent := slices.Concat(runs...)
 		b.Run(fmt.Sprint("run=", run), func(b *testing.B) {
 			for at := 0; b.Loop(); at = (at + 2000) % len(sent) {

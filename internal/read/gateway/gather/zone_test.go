@@ -23,18 +23,20 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // zonedFleet is 399 nodes in three zones, with no data, on a fake clock. A reply takes 2 to 6 ms, and one in a hundred takes 25.
 type zonedFleet struct {
 	*fleet
 	reads []gather.Read
+	rng   *rand.Rand
 	dark  atomic.Bool // zone a answers nothing
 }
 
 func newZonedFleet(t *testing.T) *zonedFleet {
 	const teams = 133
-	f := &zonedFleet{fleet: &fleet{p: plan.Empty()}}
+	f := &zonedFleet{fleet: &fleet{p: plan.Empty()}, rng: suite.Rand(t)}
 	m := &cluster.Map{Layout: placement.Default(), Members: map[cluster.ID]cluster.Member{}}
 	for i := range m.Layout.Shards {
 		var ids []cluster.ID
@@ -68,8 +70,8 @@ func (f *zonedFleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.O
 		}
 		reply = resp.Append(nil)
 	}
-	delay := 2*time.Millisecond + rand.N(4*time.Millisecond)
-	if rand.N(100) == 0 {
+	delay := 2*time.Millisecond + suite.Duration(f.rng, 4*time.Millisecond)
+	if f.rng.IntN(100) == 0 {
 		delay = 25 * time.Millisecond
 	}
 	timer := time.AfterFunc(delay, func() {
@@ -98,7 +100,7 @@ func (f *zonedFleet) load(t *testing.T, seconds int) []time.Duration {
 	for i := range waits {
 		all.Go(func() {
 			began := time.Now()
-			q := gather.Query{Reads: []gather.Read{f.reads[rand.N(len(f.reads))]}, Hints: true, Charge: func(int) error { return nil }}
+			q := gather.Query{Reads: []gather.Read{f.reads[f.rng.IntN(len(f.reads))]}, Hints: true, Charge: func(int) error { return nil }}
 			answers, _, err := f.Leaves(t.Context(), f.Map(), f.p, q)
 			if assert.NoError(t, err) {
 				assert.NotNil(t, answers[0].Summary)
