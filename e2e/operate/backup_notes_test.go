@@ -1,18 +1,14 @@
 package operate
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"net/http"
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/backup/export"
 )
 
 // exportGauge sends a 1 for the gauge g of a job. start is when its process began.
@@ -74,21 +70,12 @@ func TestARestoreKeepsGuessedEnds(t *testing.T) {
 		return c.Ask(rig.Query{Expr: fmt.Sprintf("count(g{job=%q})", job), End: start + 20*second}).Values()
 	}
 
-	// A load for level 1 takes the same frames as 0.4.0's command does.
-	for level, afterNextExport := range map[string]float64{"1": 1, "2": 2} {
-		to := smallCluster(t)
-		load(watched(to, func(*http.Request) {}, func(r *http.Response) {
-			if r.Request.URL.Path == export.Path {
-				body, err := io.ReadAll(r.Body)
-				assert.NoError(t, err)
-				r.Body = io.NopCloser(bytes.NewReader(bytes.Replace(body, []byte(`"level":2`), []byte(`"level":`+level), 1)))
-			}
-		}), 0, "restore", saved)
-		require.Equal(t, []float64{1}, versions(to, "replaced"), level)
-		require.Equal(t, []float64{2}, versions(to, "canary"), level)
-		exportGauge(to, "replaced", "1", start-hour, start+minute)
-		require.Equal(t, []float64{afterNextExport}, versions(to, "replaced"), "only a guess is taken back")
-	}
+	to := smallCluster(t)
+	load(to, 0, "restore", saved)
+	require.Equal(t, []float64{1}, versions(to, "replaced"))
+	require.Equal(t, []float64{2}, versions(to, "canary"))
+	exportGauge(to, "replaced", "1", start-hour, start+minute)
+	require.Equal(t, []float64{2}, versions(to, "replaced"), "only a guess is taken back")
 }
 
 func TestABackupOfAnUpgradedClusterKeepsTheReplicasOfItsImports(t *testing.T) {

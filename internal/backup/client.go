@@ -9,7 +9,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,7 +23,7 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -204,14 +203,8 @@ func describeAt(ctx context.Context, by caller, path string) (d export.Descripti
 	if err == nil && (json.Unmarshal(r.body, &d) != nil || d.Parts < 1 || d.Parts > maxParts) {
 		err = fault.Invalid("what answers at --url is not a Tidemark gateway")
 	}
-	return d, err
-}
-
-// whom returns the tenants that the job's requests are for. A gateway of 0.4.0 does not state them.
-func (j *Job) whom(d export.Description) export.Tenants {
-	named := cmp.Or(j.tenant, j.Tenant)
-	if d.Tenants.Known() || named == "" {
-		return d.Tenants
+	if err == nil && d.Level < level.Oldest {
+		err = fault.Invalid("the cluster is below feature level %d, so use the program that it runs, or finish its upgrade first", level.Oldest)
 	}
-	return export.Tenants{Scope: tenant.ScopeOf(strings.Split(named, "|"), "")}
+	return d, err
 }

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/level"
 )
 
 func jobAgainst(t *testing.T, gateway http.HandlerFunc) *Job {
@@ -28,7 +29,7 @@ func TestAFirstRequestIsRepeatedOnlyAFewTimesIfItsConnectionIsReset(t *testing.T
 	var resets atomic.Int64
 	j := jobAgainst(t, func(w http.ResponseWriter, _ *http.Request) {
 		if resets.Add(-1) < 0 {
-			assert.NoError(t, json.NewEncoder(w).Encode(export.Description{Parts: 1, Floor: 1, Streams: true}))
+			assert.NoError(t, json.NewEncoder(w).Encode(export.Description{Parts: 1, Floor: 1, Level: level.Oldest}))
 		} else if conn, _, err := http.NewResponseController(w).Hijack(); assert.NoError(t, err) {
 			assert.NoError(t, conn.(*net.TCPConn).SetLinger(0))
 			assert.NoError(t, conn.Close())

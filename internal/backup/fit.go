@@ -90,9 +90,6 @@ func (j *Job) newLoader(ctx context.Context, span Span, samples int64) (*loader,
 		case <-time.After(firstPause):
 		}
 	}
-	if err == nil && !d.Streams {
-		return nil, fault.Invalid("nothing was written: the gateway runs 0.3.0 or earlier, which cannot store every replica. Upgrade it, or load with its own program")
-	}
 	j.Progress.Total.Store(samples)
 	return &loader{Job: j, span: span, path: writePath + keepReplica, cluster: d, result: Loaded{Floor: d.Floor}}, err
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/backup/lease"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -20,9 +19,6 @@ var errLeaseTaken = errors.New("another restore or import is running, and this o
 // underLease waits for the lease of the job's tenants, and calls do. If an outage lets another load take the lease, it
 // ends that call and begins again. Gateways refuse the writes that were on their way.
 func (l *loader) underLease(ctx context.Context, do func(context.Context) error) error {
-	if l.cluster.Level < level.Mended {
-		return do(ctx)
-	}
 	for {
 		err := l.tryUnderLease(ctx, rand.Text(), do)
 		if !errors.Is(err, errLeaseTaken) {

@@ -179,7 +179,7 @@ func (w *lane) Add(s *frame.Series) error {
 	if end-from < len(s.T) {
 		w.note(Loaded{Skipped: int64(len(s.T) - (end - first)), Expired: int64(from - first), Floor: w.floor})
 	}
-	if s.Kind == frame.StandIns && w.takesNotes() { // Their guesses are stored instead.
+	if s.Kind == frame.StandIns { // Their guesses are stored instead.
 		w.note(Loaded{Stored: int64(end - from), Floor: w.floor})
 		return nil
 	}

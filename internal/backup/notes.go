@@ -6,12 +6,8 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"harborline.example/tidemark/internal/backup/frame"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/suspect"
 )
-
-// takesNotes reports whether the cluster can store what a backup has besides samples.
-func (l *loader) takesNotes() bool { return l.cluster.Level >= level.Mended }
 
 func (w *lane) holdNotes(s *frame.Series) error {
 	held := frame.Series{Labels: s.Labels, T: slices.Clone(s.T), V: slices.Clone(s.V), Kind: s.Kind}

@@ -48,15 +48,7 @@ func (h handover) hasOthers() bool {
 
 func (h handover) owners() (owners, error) {
 	o := owners{to: map[tenant.ID]tenant.ID{}, single: h.holdsOne(), target: h.target.Scope}
-	switch {
-	case !h.target.Known():
-		isAnothers := o.single && h.saved.Scope != tenant.Default.Scope()
-		if isAnothers || h.hasOthers() {
-			return o, fault.Invalid("nothing was written: the gateway runs 0.4.0, which does not say whom a restore is for. Give --url one that has been upgraded")
-		}
-		o.to[tenant.Default] = tenant.Default
-		return o, nil
-	case o.single:
+	if o.single {
 		id, err := h.ownerOfSingle()
 		o.to[tenant.Default] = id
 		if !h.saved.Known() && h.target.Scope == tenant.All && !h.sameCluster {

@@ -16,7 +16,6 @@ func TestWhoGetsWhatOfABackup(t *testing.T) {
 	}
 	one, two := []tenant.ID{tenant.Default}, []tenant.ID{tenant.Default, "shop"}
 	all := of(tenant.All, "ops")
-	throughOlder := (&Job{Tenant: "shop"}).whom(export.Description{})
 	for name, c := range map[string]struct {
 		handover
 		sent    map[string]string // by the name in the backup; "" if it is left out
@@ -66,17 +65,10 @@ func TestWhoGetsWhatOfABackup(t *testing.T) {
 			handover: handover{present: one, target: all, ownerLost: true},
 			refusal:  "--tenant",
 		},
-		"a tenant's backup through an older gateway": {
-			handover: handover{saved: throughOlder, present: one, target: all},
+		"a tenant's backup that 0.5.0 made through a gateway of 0.4.0": {
+			handover: handover{saved: of("shop", ""), present: one, target: all},
 			sent:     map[string]string{"m": shops},
 		},
-		"a restore for a tenant through an older gateway": {
-			handover: handover{saved: all, present: one, target: throughOlder},
-			refusal:  "has nothing of shop",
-		},
-		"an older gateway":                        {handover: handover{saved: all, present: two}, refusal: "upgraded"},
-		"an older gateway, and a tenant's backup": {handover: handover{saved: of("shop", "ops"), present: one}, refusal: "upgraded"},
-		"an older gateway, and no tenants at all": {handover: handover{saved: all, present: one}, sent: map[string]string{"m": "m"}},
 	} {
 		o, err := c.owners()
 		if c.refusal != "" {

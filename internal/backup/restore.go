@@ -50,7 +50,7 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	var r *reading
 	err = l.load(ctx, func(read func(filler) error) error {
 		r = newReading(dir, m, &o)
-		r.withNotes = l.takesNotes()
+		r.withNotes = true
 		return read(func(ctx context.Context, lane int, sink frame.Sink) error {
 			if !m.Listed {
 				sink = unpadder{sink}

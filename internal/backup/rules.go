@@ -13,7 +13,6 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/rules/ruleapi"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/wire"
@@ -25,13 +24,10 @@ const rulesFile, rulesMagic, rulesVersion = "rules", "TMBR", 1
 type namespaces map[string][]ruleset.GroupSpec
 
 // saveRules returns how many namespaces there are.
-func (j *Job) saveRules(ctx context.Context, dir string, d export.Description) (int, error) {
+func (j *Job) saveRules(ctx context.Context, dir string) (int, error) {
 	r, err := j.call(ctx, ruleapi.ConfigPath, "", nil)
 	if err != nil {
 		return 0, err
-	}
-	if r.status == http.StatusNotFound && !d.Streams { // 0.3.0 and earlier have no rules.
-		return 0, nil
 	}
 	if err := r.err(); err != nil {
 		return 0, fmt.Errorf("reading the rules from %s, which any proxy must pass on: %w", ruleapi.ConfigPath, err)

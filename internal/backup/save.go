@@ -32,7 +32,6 @@ func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.Tenants = j.whom(d)
 	m, release, err := claim(dir, d)
 	if err != nil {
 		return nil, err
@@ -53,7 +52,7 @@ func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 		err = j.saveMoved(ctx, dir, m)
 	}
 	if err == nil {
-		m.Namespaces, err = j.saveRules(ctx, dir, d)
+		m.Namespaces, err = j.saveRules(ctx, dir)
 	}
 	if err == nil {
 		err = wire.SyncDir(dir)

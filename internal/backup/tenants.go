@@ -20,7 +20,7 @@ func (l *loader) findOwners(ctx context.Context, dir string, m *Manifest) (owner
 	if err != nil {
 		return owners{}, err
 	}
-	h := handover{saved: m.Tenants, present: slices.Sorted(maps.Keys(samples)), target: l.whom(l.cluster), sameCluster: m.Cluster == l.cluster.ID()}
+	h := handover{saved: m.Tenants, present: slices.Sorted(maps.Keys(samples)), target: l.cluster.Tenants, sameCluster: m.Cluster == l.cluster.ID()}
 	if !m.Tenants.Known() {
 		h.damaged, h.ownerLost = !isWhole, m.ownerLost
 		metrics, err := l.metricNames(ctx)

@@ -51,10 +51,10 @@ type Deletion struct {
 	MinT, MaxT int64
 	// Pins are those of all the selectors' routes, which come from one directory.
 	Pins []widen.Pin
-	// OnlyKept spares all but the series that the shard keeps for other shards in a salvage. It needs level.Mended.
+	// OnlyKept spares all but the series that the shard keeps for other shards in a salvage.
 	OnlyKept bool
 	// AlsoFormer reaches the series that other shards answer for by the Pins, but that this one has yet to give up: a source's before
-	// its Release, and a keeper's. It needs level.Mended.
+	// its Release, and a keeper's.
 	AlsoFormer bool
 }
 

@@ -19,9 +19,9 @@ const (
 // ExemplarRoom is how many bytes of exemplars a shard keeps after an entry.
 type ExemplarRoom struct {
 	Capacity int64 // 0 if the entry states none
-	// Copies is how much may come on top for metrics that other shards hold too, during a move. It needs level.Mended.
+	// Copies is how much may come on top for metrics that other shards hold too, during a move.
 	Copies int64
-	// ByTenant takes room from the tenant that has the most, also for descriptions. It needs level.Mended.
+	// ByTenant takes room from the tenant that has the most, also for descriptions.
 	ByTenant bool
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-
-	"harborline.example/tidemark/internal/level"
 )
 
 // Bucket is the object storage into which a cluster saves itself.
@@ -66,7 +64,7 @@ const keptBuckets = 16
 
 // rememberBuckets adds to FormerBuckets, and takes the present one out.
 func (m *Map) rememberBuckets(urls ...string) {
-	if !m.Bucket.Needed || m.Level() < level.Mended {
+	if !m.Bucket.Needed {
 		return
 	}
 	var all []string

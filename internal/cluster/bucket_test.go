@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/level"
 )
 
 func TestTheBucketFollowsFlagsThatAgreeAndStaysOnceItIsNeeded(t *testing.T) {
@@ -51,9 +49,7 @@ func TestAMapRemembersTheBucketsThatItMayNeed(t *testing.T) {
 		}
 		return m
 	}
-	mended := &Map{Levels: Levels{Reached: level.Mended}}
-	require.Equal(t, []string{"b", "c"}, use(mended, 1, "a", "b", "c", "a").FormerBuckets)
-	require.Empty(t, use(mended, 0, "a", "b").FormerBuckets, "no sample has left the nodes")
-	require.Empty(t, use(&Map{}, 1, "a", "b").FormerBuckets, "the last release does not know the field")
-	require.Equal(t, []string{"a", "c", "d"}, Merge(use(mended, 1, "a", "b"), use(mended, 1, "c", "d")).FormerBuckets)
+	require.Equal(t, []string{"b", "c"}, use(&Map{}, 1, "a", "b", "c", "a").FormerBuckets)
+	require.Empty(t, use(&Map{}, 0, "a", "b").FormerBuckets, "no sample has left the nodes")
+	require.Equal(t, []string{"a", "c", "d"}, Merge(use(&Map{}, 1, "a", "b"), use(&Map{}, 1, "c", "d")).FormerBuckets)
 }

@@ -83,9 +83,9 @@ type Map struct {
 	DefaultTenant string   `json:"default_tenant,omitempty"`
 	Renaming      Renaming `json:"renaming,omitzero"`
 	Bucket        Bucket   `json:"bucket,omitzero"`
-	// BucketFolder is the identity of the folder in which a file:// bucket is kept, from level.Mended on.
+	// BucketFolder is the identity of the folder in which a file:// bucket is kept.
 	BucketFolder string `json:"bucket_folder,omitempty"`
-	// FormerBuckets are the URLs that the cluster has left while Bucket.Needed, oldest first, from level.Mended on.
+	// FormerBuckets are the URLs that the cluster has left while Bucket.Needed, oldest first.
 	FormerBuckets []string `json:"former_buckets,omitempty"`
 	Restore       Restore  `json:"restore,omitzero"`
 	Levels

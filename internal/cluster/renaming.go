@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"time"
-
-	"harborline.example/tidemark/internal/level"
 )
 
 // A name means either the default tenant or a tenant that stores things under that name, never both. So the default tenant gets a
@@ -54,7 +52,7 @@ func (m *Map) SettleTenant() {
 	switch asked := m.AskedTenant(); {
 	case m.DefaultTenant == "": // No request can have named a tenant yet.
 		m.DefaultTenant = cmp.Or(asked, AnonymousTenant)
-	case asked == "" || asked == m.DefaultTenant || m.Level() < level.Mended:
+	case asked == "" || asked == m.DefaultTenant:
 		m.Renaming = Renaming{}
 	case asked != m.Renaming.To:
 		m.Renaming = Renaming{To: asked, Since: m.Version}
@@ -79,8 +77,6 @@ func (m *Map) ignoredTenantFlag(c Member) string {
 	switch {
 	case m.AskedTenant() == "":
 		why = " while another controller's differs"
-	case m.Level() < level.Mended:
-		why = " until `tidemark upgrade finalize`"
 	case m.Renaming.Taken:
 		why = ": another tenant has that name, and keeps it. Remove the flag, or choose another name"
 	}

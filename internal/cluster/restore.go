@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster/placement"
-	"harborline.example/tidemark/internal/level"
 )
 
 // A restore replaces the shards of an empty cluster by those in a bucket. First the cluster is Closed: primaries acknowledge no
@@ -45,18 +44,16 @@ type Settings struct {
 	Retention     int64            `json:"retention"`
 	DefaultTenant string           `json:"default_tenant"`
 	// NeedsBucket is Bucket.Needed.
-	NeedsBucket bool `json:"needs_bucket,omitempty"`
-	// Lowering is saved from level.Mended on.
-	Lowering Lowering `json:"lowering,omitzero"`
+	NeedsBucket bool     `json:"needs_bucket,omitempty"`
+	Lowering    Lowering `json:"lowering,omitzero"`
 }
 
 // Settings returns those of m.
 func (m *Map) Settings() Settings {
-	s := Settings{Layout: m.Layout, Clock: m.Clock, Floor: m.Floor, Retention: m.Retention, DefaultTenant: m.DefaultTenant, NeedsBucket: m.Bucket.Needed}
-	if m.Level() >= level.Mended {
-		s.Lowering = m.Lowering
+	return Settings{
+		Layout: m.Layout, Clock: m.Clock, Floor: m.Floor, Retention: m.Retention,
+		DefaultTenant: m.DefaultTenant, NeedsBucket: m.Bucket.Needed, Lowering: m.Lowering,
 	}
-	return s
 }
 
 // Inherit gives m the settings of a saved cluster, but for a longer retention that a flag or a command asks for. The time since then

@@ -6,11 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster/placement"
-	"harborline.example/tidemark/internal/level"
 )
 
 func TestTheDefaultTenantChangesOnlyWhenTheControllersAgree(t *testing.T) {
-	m := &Map{Levels: Levels{Reached: level.Mended}}
+	m := &Map{}
 	for _, step := range []struct {
 		a, b, want string
 		ignored    int
@@ -54,10 +53,6 @@ func TestTheDefaultTenantGetsOnlyANameThatWasFoundFree(t *testing.T) {
 		m.SettleTenant()
 		return m.Renaming
 	}
-	require.Zero(t, ask("shop"))
-	require.Contains(t, m.IgnoredFlags()[0], "finalize")
-
-	m.Reached = level.Mended
 	first := ask("shop")
 	require.Equal(t, [2]string{"anonymous", "shop"}, m.ReservedTenants())
 	ask("")

@@ -38,7 +38,7 @@ type View struct {
 	Resumed Position `json:"resumed,omitzero"`
 	// Seed is set only in the first view of a restore.
 	Seed *Seed `json:"seed,omitempty"`
-	// Fallback is what the members of a view that GivesUp load instead of the bucket's head, which is damaged. It needs level.Mended.
+	// Fallback is what the members of a view that GivesUp load instead of the bucket's head, which is damaged.
 	Fallback *Seed `json:"fallback!,omitempty"`
 	// Prior is the members of the last view that the proposer knew to have opened, unless they are those of InSync.
 	Prior []ID `json:"prior,omitempty"`

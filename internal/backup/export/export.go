@@ -63,7 +63,7 @@ type Description struct {
 	Time    time.Time `json:"time"`
 	// Listed says that no histogram is native.MostlyPadding unless its sender made it so. 0.2.0 leaves it out.
 	Listed bool `json:"listed"`
-	// Streams says that the cluster stores every replica. 0.3.0 and earlier leave it out.
+	// Streams is always true. The commands of 0.5.0 load nothing without it.
 	Streams bool `json:"streams"`
 	// Level is the cluster's. 0.4.0 and earlier leave it out.
 	Level level.Level `json:"level"`
@@ -349,7 +349,7 @@ func (s *Server) samples(ctx context.Context, fetch fetcher, at span, enc *frame
 	// A span that reaches the horizon is the last, and has no end, so that a slow clock here loses nothing.
 	horizon := max(s.cfg.Now().UnixMilli(), at.start) + time.Hour.Milliseconds()
 	// Repeat is the class that an overloaded node sheds first.
-	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, MaxBytes: s.pageBytes, Notes: s.cfg.Map().Level() >= level.Mended}
+	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, MaxBytes: s.pageBytes, Notes: true}
 	for {
 		req.End = at.start + at.width - 1
 		req.Share = at.share

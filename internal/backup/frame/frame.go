@@ -44,7 +44,7 @@ type Kind uint8
 const (
 	// Samples are what senders wrote.
 	Samples Kind = iota
-	// StandIns are plain stale markers, for a cluster that cannot store Guesses.
+	// StandIns are in backups of 0.5.0, as plain stale markers that repeat the Guesses for older programs. A restore skips them.
 	StandIns
 	// Sources say where 0.3.0 imported the samples at their times from. They and all later kinds are notes.
 	Sources

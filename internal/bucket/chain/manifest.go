@@ -31,7 +31,7 @@ type Checkpoint struct {
 	ReadyFor []*cluster.Grid `json:"ready_for,omitempty"`
 	// Gathering are the grids under which the shard has only a part of its series yet, after a loss.
 	Gathering []*cluster.Grid `json:"gathering!,omitempty"`
-	// ReadBackFrom is the URL of the bucket in which the objects have been read back since it was copied. It needs level.Mended.
+	// ReadBackFrom is the URL of the bucket in which the objects have been read back since it was copied.
 	ReadBackFrom string `json:"read_back_from,omitempty"`
 
 	Settings cluster.Settings `json:"settings"`

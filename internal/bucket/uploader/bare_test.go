@@ -12,11 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -36,7 +34,7 @@ func (c loneControl) UseFolder(_ context.Context, use controlapi.UseFolder) erro
 }
 
 // startAlone returns the only node of a cluster with a local retention, and an empty folder.
-func startAlone(t *testing.T, reached level.Level) (_ *Uploader, point string) {
+func startAlone(t *testing.T) (_ *Uploader, point string) {
 	server, err := rpc.Listen("127.0.0.1:0", nil)
 	require.NoError(t, err)
 	pool := rpc.NewPool(nil)
@@ -45,7 +43,7 @@ func startAlone(t *testing.T, reached level.Level) (_ *Uploader, point string) {
 		server.Close()
 	})
 	m := &cluster.Map{Members: map[cluster.ID]cluster.Member{"a": {ID: "a", Role: cluster.Node, State: cluster.Up, Address: server.Addr()}}}
-	m.Reached, m.Bucket.Needed = reached, true
+	m.Bucket.Needed = true
 	u := New(Config{ID: "a", Pool: pool, Control: loneControl{m: m}, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry()})
 	controlapi.Handle(server, controlapi.FolderMethod, u.serveFolder)
 	point, err = filepath.EvalSymlinks(t.TempDir())
@@ -54,7 +52,7 @@ func startAlone(t *testing.T, reached level.Level) (_ *Uploader, point string) {
 }
 
 func TestAListedMountPointIsNotTakenForTheBucketWhileItIsBare(t *testing.T) {
-	u, point := startAlone(t, level.Mended)
+	u, point := startAlone(t)
 	const root = "/dev/a / ext4 rw 0 0\n"
 	both := []byte(root + "host:/backup " + point + "/ nfs nofail 0 0\n")
 	mounts := &fstest.MapFile{Data: []byte(root)}
@@ -71,25 +69,8 @@ func TestAListedMountPointIsNotTakenForTheBucketWhileItIsBare(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestABareMountPointIsNotTakenForTheBucketBeforeAnUpgradeIsFinalized(t *testing.T) {
-	u, point := startAlone(t, level.Oldest)
-	p := u.placeAt("file://" + point + "/bucket")
-	_, err := chain.Claim(t.Context(), p, "") // as 0.4.0 leaves it
-	require.NoError(t, err)
-	_, err = u.ownFolder(t.Context(), p, false)
-	require.NoError(t, err)
-
-	require.NoError(t, os.Rename(point+"/bucket", point+"/unmounted"))
-	_, err = u.ownFolder(t.Context(), p, false)
-	require.True(t, isWrongFolder(err), err)
-	for _, overwrite := range []bool{true, false} {
-		_, err = u.ownFolder(t.Context(), p, overwrite)
-		require.NoError(t, err)
-	}
-}
-
 func TestKnownAnUnlistedMountPointCanPassForTheBucket(t *testing.T) {
-	u, point := startAlone(t, level.Mended)
+	u, point := startAlone(t)
 	var broken error
 	if _, err := u.ownFolder(t.Context(), u.placeAt("file://"+point), false); !isWrongFolder(err) {
 		require.NoError(t, err)

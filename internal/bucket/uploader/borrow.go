@@ -11,7 +11,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 )
@@ -38,7 +37,7 @@ func (j job) follow(ctx context.Context, inv *store.Inventory, isPrimary bool) e
 	if rebuilt {
 		err = j.copy.Follow(ctx, inv, isPrimary)
 	}
-	if !isPrimary || j.m.Level() < level.Mended {
+	if !isPrimary {
 		return errors.Join(err, failed)
 	}
 	for _, node := range j.m.WithRole(cluster.Node) {

@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/host"
@@ -30,7 +29,7 @@ type buckets struct {
 }
 
 func newBuckets(t *testing.T) *buckets {
-	u, _ := startAlone(t, level.Mended)
+	u, _ := startAlone(t)
 	b := &buckets{t: t, u: u, m: u.cfg.Control.Map(), shard: storetest.New(t), present: t.TempDir(), first: t.TempDir(), later: t.TempDir()}
 	b.m.Cluster, b.m.Bucket.URL = "c", "file://"+b.present
 	b.m.FormerBuckets = []string{"file://" + b.first, "file://" + b.later}

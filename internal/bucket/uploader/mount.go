@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
-	"harborline.example/tidemark/internal/level"
 )
 
 // On a node that lacks the mount, a file:// URL leads to the node's own disk. So a node saves in a folder, gives up samples
@@ -68,12 +67,10 @@ func (u *Uploader) ownFolder(ctx context.Context, p *place, overwrite bool) (str
 		return "", err
 	}
 	if identity == "" && m.BucketFolder == "" && !overwrite {
-		if err := u.requireMount(ctx, p, m); err != nil {
-			return "", fmt.Errorf("%s does not use its %s: %w", u.cfg.ID, p.url, err)
+		// With no identity to compare, only /etc/fstab can tell a bare mount point from a new bucket.
+		if point := object.Unmounted(u.root, p.url); point != "" {
+			return "", fmt.Errorf("%s does not use its %s: /etc/fstab lists %s, but %w", u.cfg.ID, p.url, point, errUnmounted)
 		}
-	}
-	if m.Level() < level.Mended {
-		return p.ensureIdentity(ctx)
 	}
 	device, err := object.Device(p.url)
 	if err != nil {
@@ -90,22 +87,6 @@ func (u *Uploader) ownFolder(ctx context.Context, p *place, overwrite bool) (str
 	}
 	p.noteDevice(ctx, device, identity)
 	return identity, nil
-}
-
-// requireMount judges a folder with no identity, while the map names none to compare it with.
-func (u *Uploader) requireMount(ctx context.Context, p *place, m *cluster.Map) error {
-	if point := object.Unmounted(u.root, p.url); point != "" {
-		return fmt.Errorf("/etc/fstab lists %s, but %w", point, errUnmounted)
-	}
-	if m.Level() >= level.Mended || !m.Bucket.Needed {
-		return nil
-	}
-	// An earlier release has founded the cluster, and claimed its bucket.
-	err := requireClaimed(ctx, p, m)
-	if errors.Is(err, errEmptyBucket) {
-		return errStrangeFolder
-	}
-	return err
 }
 
 // noteDevice reads the identity again, since the mount may have gone just before the device was looked up.

@@ -13,7 +13,6 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/host"
@@ -30,9 +29,6 @@ func movesOf(s widen.State) *chain.Manifest {
 // latestGrids returns a shard's grids for its manifest. For a metric that has left the shard, the map's later grid takes the place of its own.
 // After a loss, the members of a grid in between may never have its copies again, and the manifest would await those for ever.
 func latestGrids(own []*cluster.Grid, id cluster.ShardID, m *cluster.Map) []*cluster.Grid {
-	if m.Level() < level.Mended {
-		return own
-	}
 	grids := slices.Clone(own)
 	for i, g := range grids {
 		latest := m.Directory().GridOf(g.Metric)
@@ -52,8 +48,6 @@ func hasMovedSince(head *chain.Manifest, s widen.State, m *cluster.Map) bool {
 	return slices.ContainsFunc(now.Grids, func(g *cluster.Grid) bool { return saved.Lacks(g) || (now.HasCopyFor(g) && !head.HasCopyFor(g)) })
 }
 
-var errOnlyInBucket = errors.New("to go on would lose its history; restore the bucket into a new cluster, or give this one another --bucket")
-
 // requireMovedMetrics fails if the shard would go on without gathering a metric that has moved to it.
 func (u *Uploader) requireMovedMetrics(ctx context.Context, p *place, head *chain.Manifest, req host.Seeding) error {
 	var saved []*cluster.Grid
@@ -67,8 +61,6 @@ func (u *Uploader) requireMovedMetrics(ctx context.Context, p *place, head *chai
 	for _, g := range req.Map.Directory().Learn(saved).Grids() {
 		switch {
 		case !slices.Contains(g.Shards, req.Shard), head.HasCopyFor(g), movesOf(req.Moves).HasCopyFor(g):
-		case req.Map.Level() < level.Mended:
-			return fmt.Errorf("%s has moved since the last save, and %w", g.Metric, errOnlyInBucket)
 		case req.Map.Directory().Lacks(g):
 			u.savedGrids.Store(&saved)
 			return fmt.Errorf("%s has moved since the last save, and the controller has yet to hear of that", g.Metric)

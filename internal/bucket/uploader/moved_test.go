@@ -9,7 +9,6 @@ import (
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/write/host"
 )
 
@@ -57,7 +56,7 @@ func TestHalfASalvageIsNoBackup(t *testing.T) {
 }
 
 func TestALostShardWaitsForAMoveThatOnlyAnotherShardsHeadKnowsOf(t *testing.T) {
-	u, dir := startAlone(t, level.Mended)
+	u, dir := startAlone(t)
 	m := u.cfg.Control.Map()
 	m.Cluster, m.Bucket.URL = "c", "file://"+dir
 	m.Layout.Shards, m.Layout.Spread = 2, 1
@@ -91,7 +90,7 @@ func TestALostShardWaitsForAMoveThatOnlyAnotherShardsHeadKnowsOf(t *testing.T) {
 
 // The metric went from shard 0 to shard 1, and on to shard 2. In a loss, shard 1 has forgotten that it ever had it.
 func TestAManifestAwaitsNoGridThatItsMembersHaveLost(t *testing.T) {
-	u, dir := startAlone(t, level.Mended)
+	u, dir := startAlone(t)
 	m, bucket := u.cfg.Control.Map(), u.placeAt("file://"+dir)
 	m.Layout.Shards = 3
 	on := func(id cluster.ShardID) []*cluster.Grid {

@@ -10,7 +10,6 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -189,7 +188,7 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 		previous = nil
 		snapshot, err = j.copy.Snapshot(nil)
 	}
-	if err == nil && j.m.Level() >= level.Mended {
+	if err == nil {
 		err = snapshot.AddDuplicates(previous)
 	}
 	return snapshot, err

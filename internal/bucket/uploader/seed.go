@@ -13,7 +13,6 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
@@ -157,15 +156,11 @@ func (u *Uploader) loadManifest(ctx context.Context, p *place, manifest *chain.M
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: fmt.Sprintf("the manifest of shard %d: %v", req.Shard, err)}
 	}
-	without := (*store.Inventory).Without
-	if req.Map.Level() >= level.Mended { // All replicas must load the same.
-		without = (*store.Inventory).Salvage
-	}
 	for _, o := range inv.Objects() {
 		if !slices.Contains(skipped, o.Name()) {
 			continue
 		}
-		if less, ok := without(inv, o); ok {
+		if less, ok := inv.Salvage(o); ok {
 			inv = less
 		}
 	}
@@ -173,14 +168,14 @@ func (u *Uploader) loadManifest(ctx context.Context, p *place, manifest *chain.M
 	loadFrom := func(objects store.Objects) error {
 		return req.Load(inv, countedObjects{objects, req.Progress}, allLocal)
 	}
-	if req.Seed == nil && req.Map.Level() >= level.Mended { // An object is given up only once every member has missed it.
+	if req.Seed == nil { // An object is given up only once every member has missed it.
 		others := u.listOthers(ctx, req.Shard, p)
 		err = requireStored(ctx, p, req.Shard, slices.DeleteFunc(inv.Remote(), func(o store.Object) bool { return others[o.Name()] != nil }))
 		if err == nil {
 			err = u.loadFromAny(ctx, p, req.Shard, loadFrom)
 		}
 	} else {
-		if req.Seed != nil && !allLocal {
+		if !allLocal {
 			err = requireStored(ctx, p, req.Shard, inv.Remote())
 		}
 		if err == nil {
@@ -200,14 +195,14 @@ func (u *Uploader) loadManifest(ctx context.Context, p *place, manifest *chain.M
 	if errors.Is(err, fs.ErrNotExist) {
 		failure.Text = refs[bad.Object.Name()].Key(req.Shard) + " is missing"
 	}
-	_, isFile := without(inv, bad.Object)
+	_, isFile := inv.Salvage(bad.Object)
 	switch {
 	case isFile:
 		if inv.IsLastCatalog(bad.Object) {
 			failure.Text += " (the series that retired into it are lost with it, in all files)"
 		}
 		failure.Remedy = &cluster.Seed{Manifest: manifest.Number, Skipped: append(slices.Clip(skipped), bad.Object.Name())}
-		if req.Seed == nil && req.Map.Level() >= level.Mended {
+		if req.Seed == nil {
 			failure.Remedy.At = manifest.Position
 		}
 	case req.Seed == nil: // No file is of use without the state.

@@ -12,7 +12,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -91,7 +90,7 @@ func (u *Uploader) serveSurvey(ctx context.Context, ask controlapi.AskSurvey, _ 
 	s := controlapi.Survey{Settings: cut.Settings, Grids: cut.Grids, Epochs: cut.Epochs}
 	s.Origin = cut.Origin(ask.URL)
 	s.Origin.TakenOver = ask.TakeOver
-	if ask.TakeOver && p.isFolder() && m.Level() >= level.Mended {
+	if ask.TakeOver && p.isFolder() {
 		if s.Folder, err = p.ensureIdentity(ctx); err != nil {
 			return none, nil, err
 		}

@@ -12,7 +12,6 @@ var (
 	LoadingMethod = rpc.Method{Name: "bucket.loading", Lane: rpc.Bulk}  // nothing; Loading
 	SurveyMethod  = rpc.Method{Name: "bucket.survey", Lane: rpc.Bulk}   // AskSurvey; Survey
 
-	// These are for level.Mended.
 	UseFolderMethod = rpc.Method{Name: "control.folder", Lane: rpc.Bulk} // UseFolder; nothing
 	FolderMethod    = rpc.Method{Name: "bucket.folder", Lane: rpc.Bulk}  // AskFolder; Folder
 	LendMethod      = rpc.Method{Name: "bucket.lend", Lane: rpc.Bulk}    // AskLoan; an inventory as the body, or none

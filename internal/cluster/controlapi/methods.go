@@ -75,7 +75,7 @@ type WantPlan struct {
 // FitnessMethod is what a stopping node asks of its peers, and a probing gateway of all nodes: AskFitness; Fitness.
 var FitnessMethod = rpc.Method{Name: "node.fitness", Lane: rpc.Control}
 
-// UnreadMethod is what a stopping node asks of the gateways, from level.Mended on: nothing; the ids, in order, of the summaries that have never answered there.
+// UnreadMethod is what a stopping node asks of the gateways: nothing; the ids, in order, of the summaries that have never answered there.
 var UnreadMethod = rpc.Method{Name: "gateway.unread", Lane: rpc.Control}
 
 // AskFitness is the request of FitnessMethod.
@@ -280,7 +280,7 @@ type AcceptLoss struct {
 type Loss struct {
 	Shards   []cluster.ShardID `json:"shards"`
 	Accepted bool              `json:"accepted"`
-	// Damage has an object of the bucket for each shard, if that is what they wait for. It needs level.Mended.
+	// Damage has an object of the bucket for each shard, if that is what they wait for.
 	Damage []string `json:"damage,omitempty"`
 }
 

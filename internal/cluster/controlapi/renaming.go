@@ -5,7 +5,7 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
-// FindTenantMethod is served by nodes: cluster.Renaming; TenantSearch. It needs level.Mended.
+// FindTenantMethod is served by nodes: cluster.Renaming; TenantSearch.
 var FindTenantMethod = rpc.Method{Name: "node.tenant", Lane: rpc.Bulk}
 
 // TenantSearch is what a node has found under a reserved name, in the shards that it leads.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 )
 
 // A view of a and b can add d and then drop a, with a knowing nothing. So a fenced a does not show that b has stood still.
@@ -67,7 +66,7 @@ func nextTiebreak(m *cluster.Map, s *cluster.Shard, next *cluster.View) *cluster
 		return &renewed
 	case old != nil && members.HasAll(old.Members) && !old.Outlived(next.Base):
 		return old
-	case len(members) != 2 || m.Copies < 2 || m.Level() < level.Mended:
+	case len(members) != 2 || m.Copies < 2:
 		return nil
 	case areTheSame(s.View.InSync) || areTheSame(next.PriorMembers()): // One may have gone on from that view with no arbiter.
 		return nil

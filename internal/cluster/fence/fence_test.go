@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 )
 
 // inherited returns a term that has claimed the second ballot of a map, whose one shard has a view of the first.
@@ -76,7 +75,6 @@ func TestAMapFromAnotherBallotVoidsWhatWasHeard(t *testing.T) {
 // downToTwo returns a term that has just dropped c from the view of a, b and c. A node's zone is the first letter of its id.
 func downToTwo(t *testing.T, others ...cluster.ID) (*Term, *cluster.Map) {
 	term, m := inherited("a", "b", "c")
-	m.Reached = level.Mended
 	for _, id := range append(others, "a", "b", "c") {
 		m.Members[id] = cluster.Member{ID: id, Role: cluster.Node, State: cluster.Up, Zone: string(id[:1]), Folder: 7}
 	}

@@ -56,7 +56,7 @@ func (s State) MayKeep(metric string) bool {
 	return m.hasOwnSeries(true)
 }
 
-// Salvages is Adoptions that gives up no series. It needs level.Mended.
+// Salvages is Adoptions that gives up no series.
 func (s State) Salvages(shard cluster.ShardID, d cluster.Directory) []Entry {
 	entries := s.Adoptions(shard, d)
 	for i, e := range entries {

@@ -9,7 +9,6 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
@@ -61,7 +60,7 @@ func (t *term) witnessedEpochs(ctx context.Context, shards []cluster.ShardID) ma
 func (t *term) findDamage(ctx context.Context) map[cluster.ShardID]leader.Damage {
 	m := t.Map()
 	givesUp := func(s cluster.Shard) bool { return s.View.GivesUp() }
-	if m == nil || m.Level() < level.Mended || !slices.ContainsFunc(m.Shards, givesUp) {
+	if m == nil || !slices.ContainsFunc(m.Shards, givesUp) {
 		return nil
 	}
 	nodes := m.WithRole(cluster.Node)

@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
@@ -121,7 +120,7 @@ func (t *term) cancelMove(ctx context.Context, metric string, orSalvage bool) (m
 func (t *term) cancelSalvage(ctx context.Context, metric string, notMoving error) (controlapi.MetricMove, error) {
 	m := t.Map()
 	grid := m.Directory().GridOf(metric)
-	if grid == nil || m.Level() < level.Mended {
+	if grid == nil {
 		return controlapi.MetricMove{}, notMoving
 	}
 	for _, id := range grid.Shards {

@@ -4,16 +4,15 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 )
 
 // A gridUser routes requests, and learns grids from redirects.
 type gridUser interface{ Grids() []*cluster.Grid }
 
 // unpublishedGrids returns the grids that the gateway routes by and m lacks. A metric can switch while no controller leads, so
-// after a loss only a gateway may know of that. Below level.Mended there are none, since old shards would drop the metric.
+// after a loss only a gateway may know of that.
 func unpublishedGrids(m *cluster.Map, users ...gridUser) []*cluster.Grid {
-	if m == nil || m.Level() < level.Mended {
+	if m == nil {
 		return nil
 	}
 	published := m.Directory()

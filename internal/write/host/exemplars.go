@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -51,9 +50,6 @@ func (e *exemplarRooms) least(room int64, holders []cluster.ID) int64 {
 func (h *Host) exemplarRoom(id cluster.ShardID) batch.ExemplarRoom {
 	room, m := h.cfg.Store.ExemplarRoom(), h.cfg.Control.Map()
 	room.ByTenant = true
-	if m == nil || m.Level() < level.Mended {
-		room = batch.ExemplarRoom{Capacity: room.Capacity}
-	}
 	if m != nil && int(id) < len(m.Shards) {
 		room.Capacity = h.exemplars.least(room.Capacity, m.Shards[id].View.InSync)
 	}

@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -52,10 +51,8 @@ func (h *Host) startAudit(move *widen.Move) *audit {
 	a := &audit{cancel: cancel, rounds: make(chan struct{}), ended: make(chan struct{})}
 	h.running.Go(func() {
 		defer close(a.ended)
-		if m := h.cfg.Control.Map(); m.Level() >= level.Mended {
-			req := countRequest{Metric: move.To.Metric, From: m.Floor + auditMargin.Milliseconds(), Until: time.Now().UnixMilli()}
-			a.err = h.compareCounts(ctx, move, req, a.rounds)
-		}
+		req := countRequest{Metric: move.To.Metric, From: h.cfg.Control.Map().Floor + auditMargin.Milliseconds(), Until: time.Now().UnixMilli()}
+		a.err = h.compareCounts(ctx, move, req, a.rounds)
 	})
 	return a
 }

@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
@@ -124,8 +123,7 @@ func (c *metricCopy) copySlice() error {
 	if err != nil {
 		return err
 	}
-	m := c.h.cfg.Control.Map()
-	slice.Mended = m != nil && m.Level() >= level.Mended
+	slice.Mended = true
 	load, ok := slice.NextLoad(c.req.Call(widen.Progress{Cursor: from}), slice.Before)
 	if !ok {
 		c.h.cfg.Logger.Warn("a metric cannot move, since some of what was copied may have been deleted or lost", "metric", grid.Metric, "source", c.req.Shard())

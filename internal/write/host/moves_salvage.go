@@ -9,7 +9,6 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 )
@@ -53,9 +52,6 @@ func appendPredated(deletions map[cluster.ShardID][][]byte, m *cluster.Map, ends
 	}
 	for id, repair := range ends {
 		isFormer := slices.Contains(d.Former, id)
-		if !isFormer && m.Level() < level.Mended { // The controllers may have gone back to before the upgrade.
-			continue
-		}
 		sh := held(id)
 		if sh == nil || sh.Position().Index < repair.End.Index {
 			return fmt.Errorf("shard %d has yet to apply its log", id)

@@ -17,7 +17,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -144,7 +143,6 @@ func TestAMoveSwitchesOnlyIfItsCopyHasEverySample(t *testing.T) {
 				}
 			}
 		})
-		r.control.edit(func(m *cluster.Map) { m.Reached = level.Mended })
 		r.clock = time.Now().Add(-time.Hour).UnixMilli()
 		r.write()
 		r.commit(batch.Entry{Data: sampleEntry("m", r.clock-1)})

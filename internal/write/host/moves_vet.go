@@ -7,7 +7,6 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -73,10 +72,7 @@ func (h *Host) appendAdoptions(dst batch.Frame, id cluster.ShardID) batch.Frame 
 	if sh == nil || (last != nil && last.shard == sh && slices.Equal(last.grids, m.Grids)) {
 		return dst
 	}
-	steps := sh.Moves().Adoptions(id, m.Directory())
-	if m.Level() >= level.Mended {
-		steps = sh.Moves().Salvages(id, m.Directory())
-	}
+	steps := sh.Moves().Salvages(id, m.Directory())
 	if len(steps) == 0 {
 		s.adopted.Store(&adopted{sh, m.Grids})
 	}

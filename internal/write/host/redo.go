@@ -10,7 +10,6 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
@@ -47,7 +46,7 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.R
 	if len(ends) == 0 {
 		return nil, nil
 	}
-	req, err := json.Marshal(batch.LogEnds{Cluster: m.Cluster, Ends: ends, Pinned: m.Level() >= level.Mended})
+	req, err := json.Marshal(batch.LogEnds{Cluster: m.Cluster, Ends: ends, Pinned: true})
 	if err != nil {
 		return nil, err
 	}

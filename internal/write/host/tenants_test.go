@@ -11,18 +11,13 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
-func TestRoomIsSharedByTenantOnlyOnceTheUpgradeIsFinal(t *testing.T) {
+func TestRoomIsSharedByTenant(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 1, nil)
-	for _, reached := range []level.Level{level.Oldest, level.Mended} {
-		r.control.edit(func(m *cluster.Map) { m.Reached = reached })
-		require.Equal(t, reached == level.Mended, r.host(0).exemplarRoom(0).ByTenant)
-	}
+	require.True(t, newRig(t, 1, 1, nil).host(0).exemplarRoom(0).ByTenant)
 }
 
 func TestAFullNodeRefusesNoSeriesThatHasMovedAway(t *testing.T) {

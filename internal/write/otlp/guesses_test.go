@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -143,14 +142,6 @@ func TestAnOldVersionsLatePointIsStored(t *testing.T) {
 			reading{with(withID), "lib@2", "m", isSum, nil, 1000, 1000, 1}, reading{with(withID), "lib@1", "m", isSum, nil, 1, at, 150})
 		require.Equal(t, want, r.versions("m")["1"])
 	}
-}
-
-func TestAnEndIsAPlainMarkerUntilTheUpgradeIsFinalized(t *testing.T) {
-	r := newRig(t)
-	r.cluster.Map().Reached = level.Tagged
-	r.send(reading{with(withID), "lib@1", "m", isSum, nil, 1, 984, 100})
-	r.send(reading{with(withID), "lib@2", "m", isSum, nil, 1000, 1000, 1})
-	require.Equal(t, []sample{{984, 100}, {999, ended}}, r.versions("m")["1"])
 }
 
 func formerCounter() labels.Labels {

@@ -127,7 +127,7 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 	}
 	r.suspects.learn(req, app.senders)
 	r.overlaps.learn(app)
-	if req.Mended() && r.History != nil {
+	if r.History != nil {
 		next.plan(app, scrapes.parts)
 	}
 	if err = errors.Join(untranslated, err, req.DroppedExemplars()); err == nil {

@@ -41,7 +41,7 @@ func (a *appender) endRenamed(o overlaps) error {
 	for token, isNew := range a.req.Resolved() {
 		it := &a.items[token]
 		p := it.point
-		if p != nil && a.req.Mended() {
+		if p != nil {
 			p.mendClaims(a.req.Upgraded())
 		}
 		if a.req.MayFollowRelease(it.t, isNew) {
@@ -50,12 +50,9 @@ func (a *appender) endRenamed(o overlaps) error {
 		if p == nil || !p.mayHaveOtherVersions() {
 			continue
 		}
-		isYoung := p.mayBeUpgraded(p.start, it.t)
-		asks := isNew && isYoung
-		if a.req.Mended() { // With no count, a series is not new after a rollback.
-			asks = isNew || overlapping[p.number] || (isYoung && p.countStart == 0)
-		}
-		if asks {
+		// With no count, a series is not new to the gateway after a rollback.
+		mayBeRolledBack := p.countStart == 0 && p.mayBeUpgraded(p.start, it.t)
+		if isNew || overlapping[p.number] || mayBeRolledBack {
 			a.req.EndOtherVersions(token, it.lset, p.start, it.t)
 		}
 	}

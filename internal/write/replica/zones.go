@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 )
 
 // A view that has grown keeps the slack of the smaller view until it is known to have committed. If a, b and c are joined by d and e,
@@ -16,9 +15,6 @@ import (
 
 // droppableZones returns View.Zones for the view that is to follow the present one.
 func (n *Node) droppableZones(s *shard, next *cluster.View, drop cluster.IDs) (zones []cluster.IDs) {
-	if n.m.Level() < level.Mended { // A member of 0.4.0 also counts leases that it would not give.
-		return nil
-	}
 	old := &s.view
 	// Until a commit, a zone stays droppable only while no member outside it is dropped.
 	if !s.committed() {

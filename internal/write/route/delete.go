@@ -16,7 +16,6 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 )
@@ -35,7 +34,6 @@ type erasure struct {
 	light     map[cluster.ShardID]bool         // where it will probably find nothing
 	began     time.Time
 	overtaken bool
-	mended    bool // the cluster has reached level.Mended
 	listed    bool // a shard has committed it whose metrics a gateway may have listed
 	receipt   *receipt
 	// openUntil is when no frame that went unanswered can be taken any more.
@@ -79,7 +77,6 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	}
 	since, _ := w.sinceWhen()
 	e := erasure{directory: mapAt(m, since).Directory(), entries: map[cluster.ShardID]*batch.Entry{}, began: since.at}
-	e.mended = m.Level() >= level.Mended
 	e.receipt = w.openReceipt(m, d)
 	defer w.shareReceipts()
 	defer w.closeReceipt(e.receipt)
@@ -122,7 +119,7 @@ func (e *erasure) routeAll(d batch.Deletion, fences fenceList) {
 
 func (e *erasure) encode(d batch.Deletion, shard cluster.ShardID) []byte {
 	d.Pins = e.route.Pins(shard)
-	d.AlsoFormer = e.mended && len(d.Pins) > 0
+	d.AlsoFormer = len(d.Pins) > 0
 	return d.Append(nil)
 }
 

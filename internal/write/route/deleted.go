@@ -48,7 +48,7 @@ type shardPositions = map[cluster.ShardID]cluster.Position
 type receiptPiece struct {
 	Entry []byte         `json:"entry"`
 	At    shardPositions `json:"at"`
-	// Former is in a supplement. It has positions by which the Entry's metrics had left some shards, and needs level.Mended.
+	// Former is in a supplement. It has positions by which the Entry's metrics had left some shards.
 	Former shardPositions `json:"former!,omitempty"`
 }
 

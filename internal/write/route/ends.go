@@ -9,7 +9,6 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -29,9 +28,6 @@ func (r *Request) Resolved() iter.Seq2[uint32, bool] {
 		}
 	}
 }
-
-// Mended reports, after Resolve, whether the request's claims may be batch.Claim.Mended.
-func (r *Request) Mended() bool { return r.layout.Level() >= level.Mended }
 
 // Upgraded returns cluster.Levels.Upgraded.
 func (r *Request) Upgraded() int64 { return r.layout.Upgraded }
@@ -54,9 +50,7 @@ func (r *Request) EndFormer(token uint32, former labels.Labels, traits batch.Tra
 		return
 	}
 	claim, v := batch.EndOfFormer(former, traits)
-	if r.Mended() {
-		claim.Variant, claim.Since = point, r.layout.Upgraded
-	}
+	claim.Variant, claim.Since = point, r.layout.Upgraded
 	r.routeEnd(&seriesEnd{claim: claim, series: former, token: token, t: t, v: v})
 }
 
@@ -82,7 +76,7 @@ func (r *Request) EndOtherVersions(token uint32, lset labels.Labels, start, t in
 	r.routeEnd(&seriesEnd{claim: claim, series: lset, token: token, t: t})
 }
 
-// Findings is what shards have noticed about the samples of a request with Mended claims, by token.
+// Findings is what shards have noticed about the samples of a request with claims, by token.
 type Findings struct {
 	// Resumed are reports of a scrape that follow a gap.
 	Resumed []uint32
@@ -120,7 +114,7 @@ type seriesEnd struct {
 
 // routeEnd adds an end for each shard that can hold a series which it concerns.
 func (r *Request) routeEnd(e *seriesEnd) {
-	e.claim.Mended = r.Mended()
+	e.claim.Mended = true
 	if e.claim.Act == batch.EndFormer {
 		r.addEnd(e, r.layout.ShardOf(e.series))
 	} else {

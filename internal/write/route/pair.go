@@ -36,7 +36,7 @@ func (r *Request) sender(s *series) batch.Sender {
 	if r.notes != nil {
 		return batch.Sender{Claim: r.notes}
 	}
-	if r.history && r.Mended() && !r.layout.Layout.BySource { // A release up to 0.3.0 created the cluster.
+	if r.history && !r.layout.Layout.BySource { // A release up to 0.3.0 created the cluster.
 		return batch.Sender{Replica: batch.History, Source: batch.OwnBackup}
 	}
 	if r.history {

@@ -12,7 +12,6 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -42,7 +41,7 @@ func (w *Writer) keepSupplementingReceipts() {
 // supplementReceipts makes one try for the receipts that lack a supplement. It keeps in needNone the names of those not to read again.
 func (w *Writer) supplementReceipts(needNone map[string]bool) {
 	m := w.cfg.Source.Map()
-	if !usable(m) || m.Level() < level.Mended {
+	if !usable(m) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(w.ctx, w.cfg.Timeout)

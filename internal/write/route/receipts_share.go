@@ -13,7 +13,6 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
@@ -50,7 +49,7 @@ func (w *Writer) keepSharingReceipts() {
 // shareReceipts returns once every other gateway that is up has our receipts, has failed to take them, or has had receiptTimeout.
 func (w *Writer) shareReceipts() {
 	m := w.cfg.Source.Map()
-	if w.cfg.Self == "" || m == nil || m.Level() < level.Mended {
+	if w.cfg.Self == "" || m == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(w.ctx, receiptTimeout)

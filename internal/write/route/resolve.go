@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-
-	"harborline.example/tidemark/internal/fault"
 )
 
 // Resolve finds each series' shard, asking body for the labels of new ones. The
@@ -19,9 +17,6 @@ func (r *Request) Resolve(body Body) error {
 	}
 	if err := r.checkTenantsName(); err != nil {
 		return err
-	}
-	if r.notes != nil && !r.Mended() {
-		return fault.Refused("a backup's notes wait for the upgrade to be finalized")
 	}
 	r.dropUnused()
 	r.body = body

@@ -9,10 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 )
 
 func (w *world) anyZone() string { return []string{"", "0", "1", "2", "3"}[w.rng.IntN(5)] }
@@ -137,17 +134,4 @@ func TestDroppingMoreThanAZoneIsCaught(t *testing.T) {
 		}
 	}
 	t.Fatal("no seed caught it")
-}
-
-func TestNoViewNamesZonesBeforeTheUpgradeIsFinalized(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(20) {
-		w := newWorld(seed, 8, 3, 1, bugs{})
-		w.current().Reached = level.Tagged
-		w.faultsAsItGrows((*world).faults, nil)
-		require.NoError(t, w.err, "seed %d", seed)
-		for _, m := range w.maps {
-			require.Nil(t, m.Shards[0].View.Zones, "seed %d", seed)
-		}
-	}
 }

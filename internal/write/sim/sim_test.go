@@ -24,19 +24,6 @@ func TestRandomFaults(t *testing.T) {
 	runSeeds(t, (*world).faults, "takeover", "reload", "copy", "discard", "old disk", "empty disk", "unsynced writes lost")
 }
 
-// Until then, views have neither arbiters nor zones.
-func TestRandomFaultsBeforeAnUpgradeIsFinalized(t *testing.T) {
-	runWorlds(t, func(seed uint64, tell func(string, ...any)) *world {
-		return simulateWith(withStops((*world).faults), seed|unfinalized, bugs{}, tell)
-	}, "takeover", "old disk")
-	runWorlds(t, func(seed uint64, tell func(string, ...any)) *world {
-		return simulateWith((*world).logFaults, seed|unfinalized, bugs{}, tell)
-	}, "log lost")
-	runWorlds(t, func(seed uint64, tell func(string, ...any)) *world {
-		return inZones((*world).operatorLogFaults)(seed|unfinalized, tell)
-	}, "log lost")
-}
-
 // runSeeds also requires that some run had each of the given events.
 func runSeeds(t *testing.T, kinds func(*world) []func(*node), events ...string) {
 	runWorlds(t, func(seed uint64, tell func(string, ...any)) *world { return simulateWith(kinds, seed, bugs{}, tell) }, events...)

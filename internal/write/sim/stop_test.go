@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 )
 
 // seal ends the process as a clean stop does. What it has not synced may still be lost.
@@ -201,13 +200,10 @@ func TestASealProvesNothingInAViewOfTwoThatNeverOpened(t *testing.T) {
 	})
 }
 
-// logForgetsANode has b go on with the new node d, while a is away and c is cut off. Then the log goes back to before d joined,
-// and only a and c hear it. Of the nodes that the log knows, all but b are fenced. With arbiters, b does not get that far.
-func logForgetsANode(t *testing.T, seed uint64, at level.Level, stopsCleanly bool) scene {
+// logForgetsANode has b try to go on with the new node d, while a is away and c is cut off. Then the log goes back to before d joined,
+// and only a and c hear it. Of the nodes that the log knows, all but b are fenced.
+func logForgetsANode(t *testing.T, seed uint64, stopsCleanly bool) scene {
 	s := sceneWithAPast(t, seed, bugs{})
-	for _, m := range s.maps {
-		m.Reached = at
-	}
 	s.d.kill(true)
 	s.publish(func(m *cluster.Map) { delete(m.Members, "d") })
 	s.pair()
@@ -221,11 +217,7 @@ func logForgetsANode(t *testing.T, seed uint64, at level.Level, stopsCleanly boo
 	s.publish(func(m *cluster.Map) { m.Members["d"] = s.d.member() })
 	s.d.start()
 	s.want("b", "d")
-	if at < level.Mended {
-		s.commit()
-	} else {
-		s.refuses("b waits for a, or for c, its only arbiter")
-	}
+	s.refuses("b waits for a, or for c, its only arbiter")
 	s.a.start()
 	s.comeBack(old, s.a, s.c)
 	return s
@@ -233,9 +225,7 @@ func logForgetsANode(t *testing.T, seed uint64, at level.Level, stopsCleanly boo
 
 func TestACopyWaitsThoughAllKnownNodesButOneAreFenced(t *testing.T) {
 	for seed := range uint64(20) {
-		for _, at := range []level.Level{level.Tagged, level.Mended} {
-			require.NoError(t, logForgetsANode(t, seed, at, false).err, "seed %d at level %d, running", seed, at)
-			require.NoError(t, logForgetsANode(t, seed, at, true).err, "seed %d at level %d, sealed", seed, at)
-		}
+		require.NoError(t, logForgetsANode(t, seed, false).err, "seed %d, running", seed)
+		require.NoError(t, logForgetsANode(t, seed, true).err, "seed %d, sealed", seed)
 	}
 }

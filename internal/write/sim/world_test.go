@@ -95,9 +95,6 @@ func (e *events) Pop() any {
 	return last
 }
 
-// unfinalized marks the seed of a world whose upgrade is not finalized.
-const unfinalized = 1 << 40
-
 // newWorld starts nodes, and places each shard on the first few of them.
 func newWorld(seed uint64, nodes, copies, shards int, b bugs) *world {
 	w := &world{
@@ -106,9 +103,6 @@ func newWorld(seed uint64, nodes, copies, shards int, b bugs) *world {
 	}
 	m := &cluster.Map{Copies: copies, Members: map[cluster.ID]cluster.Member{}, Shards: make([]cluster.Shard, shards)}
 	m.Reached = level.Newest
-	if seed&unfinalized != 0 {
-		m.Reached = level.Tagged
-	}
 	for i := range nodes {
 		n := &node{w: w, index: i, id: cluster.ID(rune('a' + i)), rate: 0.98 + 0.04*w.rng.Float64(), disk: newDisk(shards)}
 		w.nodes, m.Members[n.id] = append(w.nodes, n), n.member()

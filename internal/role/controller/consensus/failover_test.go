@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -38,13 +37,10 @@ func (d *freezableDisk) SetUint64(key []byte, value uint64) error {
 }
 
 // startMember keeps the log in memory. Leaders allow for their followers' stalls, so only the test may cause one.
-func startMember(t *testing.T, id cluster.ID, s *rpc.Server, peers []string, l level.Level) *Group {
-	levels, err := level.Open(t.TempDir())
-	require.NoError(t, err)
-	require.NoError(t, levels.Follow(l, l))
+func startMember(t *testing.T, id cluster.ID, s *rpc.Server, peers []string) *Group {
 	g, err := start(Config{
 		Self: cluster.Member{ID: id, Address: s.Addr()}, Dir: t.TempDir(), Peers: peers,
-		Server: s, Pool: rpc.NewPool(nil), Logger: slog.New(slog.DiscardHandler), Machine: &raft.MockFSM{}, Level: levels,
+		Server: s, Pool: rpc.NewPool(nil), Logger: slog.New(slog.DiscardHandler), Machine: &raft.MockFSM{},
 		Progress: func() (string, uint64) { return "", 0 }, Sought: func() bool { return false }, OnHello: func(Hello) {},
 	}, func(disk) disk { return &freezableDisk{disk: raft.NewInmemStore()} })
 	require.NoError(t, err)
@@ -56,21 +52,7 @@ func startMember(t *testing.T, id cluster.ID, s *rpc.Server, peers []string, l l
 	return g
 }
 
-func atEachLevel(t *testing.T, test func(t *testing.T, leader *Group, followers []*Group)) {
-	for l := level.Tagged; l <= level.Newest; l++ {
-		t.Run(fmt.Sprint("level ", l), func(t *testing.T) {
-			t.Parallel()
-			leader, followers := startThreeAt(t, l)
-			test(t, leader, followers)
-		})
-	}
-}
-
 func startThree(t *testing.T) (leader *Group, followers []*Group) {
-	return startThreeAt(t, level.Newest)
-}
-
-func startThreeAt(t *testing.T, l level.Level) (leader *Group, followers []*Group) {
 	var (
 		servers []*rpc.Server
 		peers   []string
@@ -82,7 +64,7 @@ func startThreeAt(t *testing.T, l level.Level) (leader *Group, followers []*Grou
 		servers, peers = append(servers, s), append(peers, s.Addr())
 	}
 	for i, s := range servers {
-		groups = append(groups, startMember(t, cluster.ID(fmt.Sprint("c", i)), s, peers, l))
+		groups = append(groups, startMember(t, cluster.ID(fmt.Sprint("c", i)), s, peers))
 	}
 	for _, g := range groups {
 		require.Eventually(t, g.Voting, time.Minute, 10*time.Millisecond)
@@ -102,18 +84,17 @@ func awaitLeader(t *testing.T, groups []*Group) *Group {
 
 func TestALeaderWhoseDiskHangsStepsAside(t *testing.T) {
 	t.Parallel()
-	atEachLevel(t, func(t *testing.T, leader *Group, followers []*Group) {
-		frozen := leader.disk.disk.(*freezableDisk)
-		frozen.Lock()
-		thaw := sync.OnceFunc(frozen.Unlock)
-		defer thaw()
-		leader.Apply([]byte("stuck"), 0)
-		next := awaitLeader(t, followers)
-		require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
+	leader, followers := startThree(t)
+	frozen := leader.disk.disk.(*freezableDisk)
+	frozen.Lock()
+	thaw := sync.OnceFunc(frozen.Unlock)
+	defer thaw()
+	leader.Apply([]byte("stuck"), 0)
+	next := awaitLeader(t, followers)
+	require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
 
-		thaw()
-		require.Eventually(t, func() bool { return !leader.Stalled() && leader.AppliedIndex() == next.LastIndex() }, time.Minute, 10*time.Millisecond)
-	})
+	thaw()
+	require.Eventually(t, func() bool { return !leader.Stalled() && leader.AppliedIndex() == next.LastIndex() }, time.Minute, 10*time.Millisecond)
 }
 
 // forgetStalls undoes what a crowded machine has done to the writes in memory. After a follower's slow one, a leader does not
@@ -148,28 +129,26 @@ func hangLeader(t *testing.T, all []*Group, reacted func(*Group) bool) (leader *
 
 func TestALeaderWithNothingToCommitFindsThatItsDiskHangs(t *testing.T) {
 	t.Parallel()
-	atEachLevel(t, func(t *testing.T, leader *Group, followers []*Group) {
-		leader, followers = hangLeader(t, append(followers, leader), func(g *Group) bool { return g.guard.waited() > 0 })
-		awaitLeader(t, followers)
-		require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
-	})
+	leader, followers := startThree(t)
+	leader, followers = hangLeader(t, append(followers, leader), func(g *Group) bool { return g.guard.waited() > 0 })
+	awaitLeader(t, followers)
+	require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
 }
 
 func TestTwoMembersElectALeaderWhenTheLongestLogThatTheySawIsGone(t *testing.T) {
 	t.Parallel()
-	atEachLevel(t, func(t *testing.T, leader *Group, followers []*Group) {
-		end := leader.logEnd()
-		for _, g := range followers { // One whose disk is still empty is no part of a majority.
-			require.Eventually(t, func() bool { return g.logEnd() != logEnd{} }, time.Minute, 10*time.Millisecond)
-		}
-		end.Index++ // an entry that never left the leader
-		for _, g := range followers {
-			g.net.gate.Store(&gate{term: end.Term, end: end})
-		}
-		leader.cfg.Pool.Close()
-		leader.cfg.Server.Close()
-		awaitLeader(t, followers)
-	})
+	leader, followers := startThree(t)
+	end := leader.logEnd()
+	for _, g := range followers { // One whose disk is still empty is no part of a majority.
+		require.Eventually(t, func() bool { return g.logEnd() != logEnd{} }, time.Minute, 10*time.Millisecond)
+	}
+	end.Index++ // an entry that never left the leader
+	for _, g := range followers {
+		g.net.gate.Store(&gate{term: end.Term, end: end})
+	}
+	leader.cfg.Pool.Close()
+	leader.cfg.Server.Close()
+	awaitLeader(t, followers)
 }
 
 func TestAFlippedBitInTheListOfFreePagesIsFoundAtTheStart(t *testing.T) {

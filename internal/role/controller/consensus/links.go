@@ -8,7 +8,6 @@ import (
 
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 )
@@ -132,7 +131,7 @@ func (w *commitWatch) await(ctx context.Context) {
 func (g *Group) keepProving(what string, prove func(context.Context), lateAfter time.Duration) {
 	for pulse.Sleep(g.ctx, pulse.Until(probeEvery)) {
 		leads := g.State() == raft.Leader && !g.resigned()
-		if !leads || !g.othersAreMajority() || g.cfg.Level.Cluster() < level.Mended {
+		if !leads || !g.othersAreMajority() {
 			continue
 		}
 		term := g.CurrentTerm()

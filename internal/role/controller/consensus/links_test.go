@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster/controlapi"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -101,7 +100,7 @@ func TestAMemberWithAnEmptyLogIsNoRival(t *testing.T) {
 	absent, err := rpc.Listen("127.0.0.1:0", nil)
 	require.NoError(t, err)
 	defer absent.Close()
-	g := startMember(t, "c0", s, []string{s.Addr(), absent.Addr()}, level.Newest)
+	g := startMember(t, "c0", s, []string{s.Addr(), absent.Addr()})
 	_, _, err = controlapi.Call[trialReply](t.Context(), g.cfg.Pool, s.Addr(), trialMethod, controlapi.Encode(linkRequest{From: "c1"}, nil))
 	require.ErrorContains(t, err, "no majority")
 }

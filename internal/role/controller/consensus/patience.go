@@ -8,7 +8,6 @@ import (
 	"github.com/hashicorp/raft"
 
 	"harborline.example/tidemark/internal/cluster/controlapi"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 )
@@ -76,7 +75,7 @@ func (g *Group) compareDisks() {
 		if write == nil || write == compared || time.Since(*write) < compareAfter {
 			continue
 		}
-		if g.State() == raft.Leader && g.othersAreMajority() && g.cfg.Level.Cluster() >= level.Mended {
+		if g.State() == raft.Leader && g.othersAreMajority() {
 			compared = write
 			g.awaitOthersDisks(write)
 		}

@@ -51,29 +51,27 @@ func holdDisks(t *testing.T, groups ...*Group) {
 
 func TestALeaderStaysThroughAStallIfAFollowerHasThemToo(t *testing.T) {
 	t.Parallel()
-	atEachLevel(t, func(t *testing.T, leader *Group, followers []*Group) {
-		holdDisks(t, leader)
-		followers[0].disk.note(time.Now().Add(-time.Minute))
-		require.Eventually(t, func() bool { // The hello may time out on a busy machine.
-			followers[0].greet(t.Context(), []string{leader.cfg.Self.Address}, followers[0].hello())
-			leader.guard.writing.Store(new(time.Now().Add(-2 * stalledAfter)))
-			defer leader.guard.writing.Store(nil)
-			return !leader.Stalled()
-		}, 30*time.Second, 10*time.Millisecond)
-	})
+	leader, followers := startThree(t)
+	holdDisks(t, leader)
+	followers[0].disk.note(time.Now().Add(-time.Minute))
+	require.Eventually(t, func() bool { // The hello may time out on a busy machine.
+		followers[0].greet(t.Context(), []string{leader.cfg.Self.Address}, followers[0].hello())
+		leader.guard.writing.Store(new(time.Now().Add(-2 * stalledAfter)))
+		defer leader.guard.writing.Store(nil)
+		return !leader.Stalled()
+	}, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestALeaderThatHasSteppedAsideStaysSoUntilItsWriteEnds(t *testing.T) {
 	t.Parallel()
-	atEachLevel(t, func(t *testing.T, leader *Group, _ []*Group) {
-		holdDisks(t, leader)
-		leader.guard.writing.Store(new(time.Now().Add(-stalledAfter)))
-		require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
-		leader.othersLongestWrite(time.Minute)
-		require.True(t, leader.Stalled())
-		leader.guard.writing.Store(nil)
-		require.False(t, leader.Stalled())
-	})
+	leader, _ := startThree(t)
+	holdDisks(t, leader)
+	leader.guard.writing.Store(new(time.Now().Add(-stalledAfter)))
+	require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
+	leader.othersLongestWrite(time.Minute)
+	require.True(t, leader.Stalled())
+	leader.guard.writing.Store(nil)
+	require.False(t, leader.Stalled())
 }
 
 // The test starts the comparison itself, since a crowded machine can cost the leader its term at any moment.

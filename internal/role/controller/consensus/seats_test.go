@@ -11,14 +11,13 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 )
 
 func startBeside(t *testing.T, id cluster.ID, peers ...string) *Group {
 	s, err := rpc.Listen("127.0.0.1:0", nil)
 	require.NoError(t, err)
-	return startMember(t, id, s, peers, level.Newest)
+	return startMember(t, id, s, peers)
 }
 
 // mute returns an address at which no controller answers.

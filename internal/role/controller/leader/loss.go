@@ -8,7 +8,6 @@ import (
 	"harborline.example/tidemark/internal/cluster/assign"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 )
 
 // Hopeless returns the shards that wait for writes which no node is left to bring.
@@ -33,9 +32,6 @@ func (l *Leader) hopeless(now time.Time, m *cluster.Map, id cluster.ShardID) boo
 // AcceptLoss has some Hopeless shards go on with what is left of them: all, or after an error none. witnessed has their Proposal.Witnessed.
 func AcceptLoss(now time.Time, shards []cluster.ShardID, witnessed map[cluster.ShardID]uint32) Edit {
 	return func(l *Leader, m *cluster.Map) error {
-		if len(m.Grids) > 0 && m.Level() < level.Mended {
-			return fault.Invalid("nothing was given up: finish the upgrade with `tidemark upgrade finalize` first, or a widened metric could lose all of its history")
-		}
 		next := m.Clone()
 		if !assign.Refill(next, l.capacities(), shards) {
 			return fault.Invalid("nothing was given up, because too few nodes are up and have room for %d copies; add nodes first", m.Copies)

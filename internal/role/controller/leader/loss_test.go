@@ -9,7 +9,6 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
@@ -109,20 +108,6 @@ func TestALossIsNotAcceptedWhileANodeIsOpeningItsShards(t *testing.T) {
 	starting = ""
 	f.pass(time.Second)
 	require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now), nil))[0])
-}
-
-func TestALossWaitsForTheLevelThatKeepsAWidenedMetric(t *testing.T) {
-	f := newFleet(t, 3, 3)
-	acceptAt := func(reached level.Level, grids ...*cluster.Grid) error {
-		return f.round(func(l *leader.Leader, m *cluster.Map) error {
-			m = m.Clone()
-			m.Reached, m.Grids = reached, grids
-			return leader.AcceptLoss(f.now, nil, nil)(l, m)
-		})[0]
-	}
-	require.NoError(t, acceptAt(level.Tagged))
-	require.ErrorContains(t, acceptAt(level.Tagged, new(cluster.Grid)), "upgrade finalize")
-	require.NoError(t, acceptAt(level.Mended, new(cluster.Grid)))
 }
 
 func TestDamageCountsOnlyOnceNoMemberCanGoOn(t *testing.T) {
