@@ -113,7 +113,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 
 // endWrites finishes an entry that may have stored samples.
 func (sh *Shard) endWrites() {
-	sh.rechoose()
+	sh.chooser.EndEntry()
 	for _, slot := range sh.returned {
 		sh.live.at(slot).returned = false
 	}
@@ -197,7 +197,7 @@ func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histo
 	s.advance(t)
 	isBehind := sh.arrivals.note(slot, t, s.gap)
 	if s.is(replicated | aStream) {
-		sh.noteStreamSample(slot, t, v, h, true)
+		sh.noteStreamSample(s, slot, t, v, h, true)
 		return false
 	}
 	return sh.tellAppend(s, slot, t) && !isFirst && !isBehind
@@ -208,7 +208,7 @@ func (s *series) advance(t int64) {
 	if s.newest == noSamples {
 		s.oldest = t
 	}
-	s.keepBeat(gapBetween(s.newest, t))
+	s.keepBeat(segment.GapBetween(s.newest, t))
 	s.setNewest(t)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -54,7 +55,7 @@ func silenceOf(gap int32) time.Duration {
 	return min(max(missedSamples*time.Duration(gap)*time.Millisecond, minSilence), maxSilence)
 }
 
-// EachLive visits the live series, and their streams beyond freeStreams.
+// EachLive visits the live series, and their streams beyond pairs.FreeStreams.
 // It lets writes in every so often, so it may miss those that are born meanwhile.
 func (sh *Shard) EachLive(visit func(Vitals)) {
 	const run = 1024
@@ -74,19 +75,19 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 	}
 }
 
-// isSurplus reports whether a slot is a stream other than the freeStreams of its series that have the newest samples.
+// isSurplus reports whether a slot is a stream other than the pairs.FreeStreams of its series that have the newest samples.
 func (sh *Shard) isSurplus(slot uint32) bool {
 	own := sh.live.at(slot)
 	if !own.is(aStream) {
 		return false
 	}
 	newer := 0
-	for _, s := range sh.replicas.choices[slot].streams {
-		if s.slot != noSlot && cmp.Or(cmp.Compare(sh.live.at(s.slot).newest, own.newest), cmp.Compare(slot, s.slot)) > 0 {
+	for other := range sh.replicas.Of(slot).Streams {
+		if cmp.Or(cmp.Compare(sh.live.at(other).newest, own.newest), cmp.Compare(slot, other)) > 0 {
 			newer++
 		}
 	}
-	return newer >= freeStreams
+	return newer >= pairs.FreeStreams
 }
 
 // counts reports whether a live slot counts against the series limit.
@@ -140,7 +141,7 @@ func (sh *Shard) EachRetired(ms []*labels.Matcher, since int64, visit func(Vital
 
 // IsLive reports whether a series or a stream is live.
 func (sh *Shard) IsLive(lset labels.Labels) bool {
-	key := keyOf(lset)
+	key := pairs.KeyOf(lset)
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	_, ok := sh.live.find(key)
@@ -148,9 +149,9 @@ func (sh *Shard) IsLive(lset labels.Labels) bool {
 }
 
 // NeedsRoom reports whether the series limit may refuse a series or a stream. It refuses none that is live, nor a live
-// series' sureStreams.
+// series' pairs.SureStreams.
 func (sh *Shard) NeedsRoom(lset labels.Labels) bool {
-	series, name := splitStream(lset)
+	series, name := pairs.SplitStream(lset)
 	key := segment.KeyOf(series)
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
@@ -158,6 +159,6 @@ func (sh *Shard) NeedsRoom(lset labels.Labels) bool {
 	if !live || name == "" || !sh.live.at(slot).is(replicated) {
 		return !live
 	}
-	_, live = sh.live.find(streamKey(key, replicaOf(name)))
-	return !live && sh.replicas.choices[slot].liveStreams() >= sureStreams
+	_, live = sh.live.find(pairs.StreamKey(key, pairs.ReplicaOf(name)))
+	return !live && sh.replicas.Of(slot).LiveStreams() >= pairs.SureStreams
 }

@@ -156,7 +156,7 @@ func (sh *Shard) release(c *capture, f *file) {
 	if len(sh.files) > 0 {
 		f.after = max(f.after, sh.files[len(sh.files)-1].index)
 	}
-	sh.files = append(slices.Clip(sh.files), f)
+	sh.setFiles(append(slices.Clip(sh.files), f))
 	sh.frozen = nil
 	sh.unflushed -= c.unflushed
 	sh.arena.Thaw()

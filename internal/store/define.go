@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -34,12 +35,12 @@ func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
 	lsets := slices.Clip(b.Defines)
 	keys := make([]segment.Key, len(lsets))
 	for i, lset := range b.Defines {
-		series, name := splitStream(lset)
+		series, name := pairs.SplitStream(lset)
 		keys[i] = segment.KeyOf(series)
 		if name != "" {
 			lsets = append(lsets, series)
 			keys = append(keys, keys[i])
-			keys[i] = streamKey(keys[i], replicaOf(name))
+			keys[i] = pairs.StreamKey(keys[i], pairs.ReplicaOf(name))
 		}
 	}
 	earlier := sh.recall(keys, lsets)
@@ -90,8 +91,8 @@ func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seri
 
 // admitStream is admit for a replica's stream of a live series.
 func (sh *Shard) admitStream(seriesSlot uint32, replica string, salt uint32, first int64) batch.Ref {
-	lset := withReplica(sh.live.labels(seriesSlot), batch.StreamLabel, replica)
-	key := keyOf(lset)
+	lset := pairs.WithReplica(sh.live.labels(seriesSlot), batch.StreamLabel, replica)
+	key := pairs.KeyOf(lset)
 	known := sh.recall([]segment.Key{key}, []labels.Labels{lset})
 	return sh.admit(key, lset, known[key], seriesSlot, salt, first)
 }
@@ -103,7 +104,7 @@ func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 		r.traits = aStream
 		r.birth = sh.births
 		slot = sh.live.add(r)
-		sh.beginStream(seriesSlot, slot)
+		sh.chooser.BeginStream(seriesSlot, slot)
 		return slot
 	}
 	sh.births++
@@ -120,10 +121,7 @@ func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 		}
 	}
 	if r.choice != nil {
-		c := newChoice(&r.series, r.choice.turns.Forget(sh.replicas.outdated[r.key.Metric()]))
-		c.streams = slices.Clone(r.choice.streams)
-		sh.addChoice(slot, c)
-		sh.reachMovedMarkers(c)
+		sh.chooser.Revive(slot, r.choice)
 	}
 	return slot
 }
@@ -142,10 +140,10 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 			found[key] = r
 			continue
 		}
-		isStream := len(sh.replicas.names) > 0 && lsets[i].Has(batch.StreamLabel)
+		isStream := sh.replicas.HasNames() && lsets[i].Has(batch.StreamLabel)
 		span := sh.filedSpan(key)
-		if len(sh.replicas.names) > 0 && !isStream {
-			span = hull(span, sh.namedSpan(key, nil))
+		if sh.replicas.HasNames() && !isStream {
+			span = span.Hull(sh.chooser.NamedSpan(key, nil))
 		}
 		if span.MaxT == noSamples {
 			continue
@@ -170,7 +168,7 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 				}
 				if note > notes[key] {
 					notes[key] = strings.Clone(note)
-					r.choice = &choice{turns: listedTurns(note)}
+					r.choice = pairs.ListedChoice(note)
 					r.newest = max(r.newest, newest) // A delayed marker is in no file.
 				}
 				if r.newest != newest {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
@@ -22,6 +23,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -140,7 +142,7 @@ func (sh *Shard) addSeries(r *segment.Removal, series []segment.Key) error {
 			return err
 		}
 		for _, replica := range replicas {
-			r.Keys = append(r.Keys, streamKey(k, replica))
+			r.Keys = append(r.Keys, pairs.StreamKey(k, replica))
 		}
 	}
 	slices.SortFunc(r.Keys, segment.Key.Compare)
@@ -397,7 +399,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 	sh.attachSources(files)
 	sh.mu.Lock()
 	sh.history.Add(pos)
-	sh.files = files
+	sh.setFiles(files)
 	sh.arena.SetTails(nil)
 	sh.generation = sh.generation + 1
 	record(newest)
@@ -424,7 +426,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 			sh.reviewExtra(slot)
 		}
 	}
-	sh.forgetDeleted(d, r, newest)
+	sh.chooser.ForgetDeleted(d, r, newest)
 	sh.mu.Unlock()
 	if err := sh.removeFiles(old, slices.Concat(files, sh.superseded)); err != nil {
 		sh.store.log.Warn("cannot remove files that a deletion has replaced; the next start will", "shard", sh.id, "err", err)
@@ -461,6 +463,8 @@ func (sh *Shard) liveSpans(files []*file, r *segment.Removal) (map[uint32]segmen
 	return spans, nil
 }
 
+func histogramCount(h *histogram.FloatHistogram) float64 { return h.Count }
+
 // withDelay returns a series' life, given the span of its streams' samples. If a replica's stale marker ends that, it may be shown later.
 func withDelay(span segment.Range, files []*file, streams []segment.Key) (segment.Range, error) {
 	if len(streams) < 2 || span.MinT > span.MaxT {
@@ -472,12 +476,12 @@ func withDelay(span segment.Range, files []*file, streams []segment.Key) (segmen
 		if err == nil {
 			err = loadFiles(files, stream, span.MaxT, span.MaxT, &last)
 		}
-		unknown := errors.Is(err, errRemote)
+		unknown := errors.Is(err, segment.ErrRemote)
 		if err != nil && !unknown {
 			return span, err
 		}
 		if unknown || slices.ContainsFunc(last.V, value.IsStaleNaN) {
-			span.MaxT = widened(span, dedup.LongestDelay).MaxT
+			span.MaxT = span.Widened(dedup.LongestDelay).MaxT
 			break
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
 )
@@ -41,7 +42,7 @@ func (sel *Selection) streamsOf(series []Series, label string) ([]Series, error)
 		}
 		sh.reading(func() {
 			for _, r := range slices.Insert(replicas, 0, turn.Unnamed) {
-				name := sh.replicas.names[r].name
+				name := sh.replicas.Name(r)
 				if label != batch.StreamLabel && dedup.RoleOf(name).IsGuess() { // Backups and moves need guesses, but no sender wrote them.
 					continue
 				}
@@ -49,19 +50,11 @@ func (sel *Selection) streamsOf(series []Series, label string) ([]Series, error)
 				if state := sh.inMemory(stream.key); state != nil && !state.overlaps(sel.mint, sel.maxt) {
 					continue
 				}
-				stream.lset = withReplica(s.lset, label, name)
+				stream.lset = pairs.WithReplica(s.lset, label, name)
 				stream.life, stream.place = s.life, s.place
 				streams = append(streams, stream)
 			}
 		})
 	}
 	return streams, nil
-}
-
-// withReplica puts a replica's name in a label, after any value that the series has there itself.
-func withReplica(lset labels.Labels, label, name string) labels.Labels {
-	if name == "" {
-		return lset
-	}
-	return labels.NewBuilder(lset).Set(label, batch.JoinNames(lset.Get(label), name)).Labels()
 }

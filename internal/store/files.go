@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -183,7 +184,7 @@ func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 		if f.Checksum != listed.checksum || f.inMemory() {
 			return f.wrap(fmt.Errorf("%w: not the file that the checkpoint names", ErrCorrupt))
 		}
-		sh.files = append(sh.files, f)
+		sh.setFiles(append(sh.files, f))
 		sh.nextFile = max(sh.nextFile, f.number+1)
 	}
 	packed := m.state
@@ -277,8 +278,19 @@ func (sh *Shard) install(files []*file, p published) {
 	sh.attachSources(files)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	sh.files, sh.published, sh.published.state = files, p, nil
+	sh.setFiles(files)
+	sh.published = p
+	sh.published.state = nil
 	forgetOlderIndexes(files)
+}
+
+// setFiles is the only way to change the files. The caller holds mu.
+func (sh *Shard) setFiles(files []*file) {
+	sh.files = files
+	sh.pairFiles = make([]pairs.File, len(files))
+	for i, f := range files {
+		sh.pairFiles[i] = pairs.File{Segment: f.Segment, Wrap: f.wrap}
+	}
 }
 
 func nothingPublished() published { return published{floor: math.MinInt64, horizon: noHorizon()} }

@@ -176,7 +176,7 @@ func (sh *Shard) standingGuesses(series segment.Key, mint, maxt int64) []int64 {
 		return nil
 	}
 	refuted := read(dedup.Refuted)
-	return slices.DeleteFunc(guesses, func(t int64) bool { return len(timesWithin(refuted, t, t)) > 0 })
+	return slices.DeleteFunc(guesses, func(t int64) bool { return len(segment.TimesWithin(refuted, t, t)) > 0 })
 }
 
 // putGuess stores a stale marker in a live series' stream for a role.

@@ -106,7 +106,7 @@ func (inv *Inventory) Samples() (n int64) {
 func (inv *Inventory) Times() (mint, maxt int64) {
 	all := segment.NoTimes()
 	for _, f := range inv.files {
-		all = hull(all, f.Samples)
+		all = all.Hull(f.Samples)
 	}
 	return max(all.MinT, inv.Floor), all.MaxT
 }

@@ -110,7 +110,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	inserted, cause := sh.insertLate(slot, t, v, h, ws)
 	if s := sh.live.at(slot); inserted && s.is(replicated|aStream) {
 		s.oldest = min(s.oldest, t)
-		sh.noteStreamSample(slot, t, v, h, false)
+		sh.noteStreamSample(s, slot, t, v, h, false)
 	} else if inserted {
 		sh.pairs.of(slot).Displace(t)
 		sh.noteLate(slot, t)

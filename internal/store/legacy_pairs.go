@@ -15,9 +15,9 @@ import (
 
 // The legacy_*.go files connect package legacy to a shard. Only the entries and checkpoints of releases up to 0.3.0 reach them.
 
-// pairs holds, by slot, the choice among the replicas of each live series that a pair writes. Others have nil, or are
+// oldPairs holds, by slot, the choice among the replicas of each live series that a pair writes. Others have nil, or are
 // past its end.
-type pairs []*legacy.Series
+type oldPairs []*legacy.Series
 
 // pairTarget is a legacy.Store.
 type pairTarget struct {
@@ -251,7 +251,7 @@ func (to *pairTarget) settle(slot uint32) {
 	}
 }
 
-func (ps pairs) clone() pairs {
+func (ps oldPairs) clone() oldPairs {
 	out := slices.Clone(ps)
 	for slot, p := range out {
 		if p != nil {
@@ -265,7 +265,7 @@ func (ps pairs) clone() pairs {
 const releasedMark, ruleMark, pairMark = 1, 3, 4
 
 // append writes nothing for a shard without pairs.
-func (ps pairs) append(dst []byte) []byte {
+func (ps oldPairs) append(dst []byte) []byte {
 	for _, p := range ps {
 		dst = appendPair(dst, p)
 	}
@@ -298,16 +298,16 @@ func readPair(r *wire.Reader) *legacy.Series {
 	return nil
 }
 
-func (ps *pairs) set(slot uint32, p *legacy.Series) {
+func (ps *oldPairs) set(slot uint32, p *legacy.Series) {
 	if missing := int(slot) + 1 - len(*ps); missing > 0 {
-		*ps = append(*ps, make(pairs, missing)...)
+		*ps = append(*ps, make(oldPairs, missing)...)
 	}
 	(*ps)[slot] = p
 }
 
 // readPairs reads to the end of r.
 func (st *state) readPairs(r *wire.Reader) {
-	var ps pairs
+	var ps oldPairs
 	live := &st.live
 	for r.Len() > 0 && r.Err() == nil {
 		p := readPair(r)

@@ -28,7 +28,7 @@ func legacySource(values string) uint32 {
 // joinLegacyImports follows the writes of an entry.
 func (sh *Shard) joinLegacyImports(x *scratch, res *batch.Result) {
 	isLoad := slices.ContainsFunc(x.batch.Runs, func(run batch.Run) bool { return run.Replica == batch.History })
-	if !isLoad || len(sh.replicas.names) == 0 {
+	if !isLoad || !sh.replicas.HasNames() {
 		return
 	}
 	written := writtenSpans(&x.batch)
@@ -68,7 +68,7 @@ func writtenSpans(b *batch.Batch) map[batch.Ref]segment.Range {
 		if !ok {
 			span = segment.NoTimes()
 		}
-		written[*ref] = hull(span, segment.Range{MinT: t, MaxT: t})
+		written[*ref] = span.Hull(segment.Range{MinT: t, MaxT: t})
 	}
 	return written
 }
@@ -107,9 +107,9 @@ type unsourced struct {
 
 // joinLegacyImport copies a stream's samples in a range to the unnamed stream, where that is the same replica's.
 func (sh *Shard) joinLegacyImport(slot uint32, written segment.Range, stored *windows) {
-	seriesSlot := sh.replicas.choices[slot].slot
+	seriesSlot := sh.replicas.Of(slot).Slot()
 	s := sh.live.at(seriesSlot)
-	around := widened(written, sourceReach)
+	around := written.Widened(sourceReach)
 	around.MinT = max(around.MinT, sh.horizon.Time)
 	name := sh.live.Value(slot, batch.StreamLabel)
 	// A slash may be part of one label's value, or join two.
@@ -124,13 +124,12 @@ func (sh *Shard) joinLegacyImport(slot uint32, written segment.Range, stored *wi
 		return
 	}
 
-	f := sh.newFamily(true)
-	defer f.release()
+	view := shardForPairs{sh: sh}
 	var unnamed, named Samples
-	sh.err = cmp.Or(f.loadStream(s.key, around, &unnamed), f.loadStream(sh.live.at(slot).key, around, &named))
+	sh.err = cmp.Or(view.LoadLocked(s.key, around, &unnamed), view.LoadLocked(sh.live.at(slot).key, around, &named))
 	has := func(times []int64, t, reach int64) bool {
-		near := widened(segment.Range{MinT: t, MaxT: t}, reach)
-		return len(timesWithin(times, near.MinT, near.MaxT)) > 0
+		near := segment.Range{MinT: t, MaxT: t}.Widened(reach)
+		return len(segment.TimesWithin(times, near.MinT, near.MaxT)) > 0
 	}
 	rivals := slices.DeleteFunc(slices.Clone(unnamed.T), func(t int64) bool { return has(recorded, t, 0) || has(named.T, t, 0) })
 	for i, t := range named.T {

@@ -15,7 +15,7 @@ import (
 // a rewrite, so nobody who has read up to there misses it.
 
 // of returns a slot's state, or nil.
-func (ps pairs) of(slot uint32) *legacy.Series {
+func (ps oldPairs) of(slot uint32) *legacy.Series {
 	if int(slot) >= len(ps) {
 		return nil
 	}

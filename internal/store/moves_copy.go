@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/exemplar"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
 )
@@ -255,11 +256,11 @@ func (c *copier) copySeries(s Series, in segment.Range, ended bool) error {
 	}
 	for _, r := range replicas {
 		var name string
-		c.sh.reading(func() { name = c.sh.replicas.names[r].name })
+		c.sh.reading(func() { name = c.sh.replicas.Name(r) })
 		if name == "" { // All its samples have just expired.
 			continue
 		}
-		if err := c.copyStream(b, s.stream(r), withReplica(s.lset, batch.StreamLabel, name), in, movedSeries{}); err != nil {
+		if err := c.copyStream(b, s.stream(r), pairs.WithReplica(s.lset, batch.StreamLabel, name), in, movedSeries{}); err != nil {
 			return err
 		}
 	}

@@ -108,10 +108,8 @@ func (sh *Shard) cull(series []uint32) {
 		if !sh.live.at(slot).is(replicated) {
 			continue
 		}
-		for _, s := range sh.replicas.choices[slot].streams {
-			if s.slot != noSlot {
-				slots = append(slots, s.slot)
-			}
+		for stream := range sh.replicas.Of(slot).Streams {
+			slots = append(slots, stream)
 		}
 	}
 	sh.culls++

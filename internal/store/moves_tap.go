@@ -110,11 +110,11 @@ func (t *tap) note(sh *Shard, ref batch.Ref, at int64) {
 	}
 	slot := ref.Slot()
 	if s.is(aStream) {
-		slot = sh.replicas.choices[slot].slot
+		slot = sh.replicas.Of(slot).Slot()
 	}
 	key, instant := sh.live.at(slot).key, segment.Range{MinT: at, MaxT: at}
 	if touched := t.open().series[key]; touched != nil {
-		touched.Range = hull(touched.Range, instant)
+		touched.Range = touched.Range.Hull(instant)
 	} else if sh.live.Value(slot, segment.NameLabel) == t.metric {
 		t.open().series[key] = &touchedSeries{instant, key, sh.live.labels(slot)}
 	}

@@ -99,7 +99,7 @@ func (c *capture) catalog() (retired []segment.Entry) {
 	for _, r := range c.retirees {
 		e := r.entry()
 		if r.choice != nil {
-			e.Note = string(appendNote(nil, r.retiredAt, r.choice.turns))
+			e.Note = r.choice.CatalogNote(r.retiredAt)
 		}
 		if !r.is(aStream) {
 			retired = append(retired, e)

@@ -100,15 +100,21 @@ func (sh *Shard) mayBeDue(slot uint32, at int64) bool {
 	if sh.live.at(sh.latestStream(slot)).hasLostBeat() {
 		return true
 	}
-	return sh.live.at(slot).is(replicated) && slices.ContainsFunc(sh.replicas.choices[slot].streams, func(s stream) bool {
-		if s.slot == noSlot || dedup.RoleOf(sh.replicas.names[s.replica].name) != dedup.Sent {
-			return false
+	if !sh.live.at(slot).is(replicated) {
+		return false
+	}
+	for stream, replica := range sh.replicas.Of(slot).Streams {
+		if dedup.RoleOf(sh.replicas.Name(replica)) != dedup.Sent {
+			continue
 		}
-		own := sh.live.at(s.slot)
+		own := sh.live.at(stream)
 		v := Vitals{Newest: own.newest}
-		v.Stale, v.Gap = sh.ending(s.slot)
-		return v.Stale || own.hasLostBeat() || v.presenceSinceNewest(at) != expected
-	})
+		v.Stale, v.Gap = sh.ending(stream)
+		if v.Stale || own.hasLostBeat() || v.presenceSinceNewest(at) != expected {
+			return true
+		}
+	}
+	return false
 }
 
 // hasLostBeat reports whether a series has had several gaps, and the last does not tell when its next sample is due.
@@ -165,7 +171,7 @@ func usualGap(times []int64) int32 {
 	}
 	gaps := make([]int32, len(times)-1)
 	for i := range gaps {
-		gaps[i] = gapBetween(times[i], times[i+1])
+		gaps[i] = segment.GapBetween(times[i], times[i+1])
 	}
 	slices.Sort(gaps)
 	return gaps[(len(gaps)-1)/2]

@@ -48,7 +48,7 @@ func (st *state) place(slot uint32, lset labels.Labels, first int64) {
 }
 
 // seriesOf returns the series that a stream is of.
-func (st *state) seriesOf(stream uint32) *series { return st.live.at(st.replicas.choices[stream].slot) }
+func (st *state) seriesOf(stream uint32) *series { return st.live.at(st.replicas.Of(stream).Slot()) }
 
 func (st *state) originOf(slot uint32, lset labels.Labels, first int64) head.Origin {
 	s := st.live.at(slot)
@@ -140,7 +140,7 @@ func (st *state) placeAll(saved []head.Place) error {
 		switch {
 		case !s.is(aStream):
 			series = append(series, slot)
-		case int(slot) < len(st.replicas.choices) && st.replicas.choices[slot] != nil:
+		case st.replicas.Find(slot) != nil:
 			streams = append(streams, slot)
 		default:
 			return fmt.Errorf("%w: the stream in slot %d has no series", wire.ErrMalformed, slot)

@@ -26,11 +26,11 @@ func (sh *Shard) Pulses(dst []Pulse, ss []ID) []Pulse {
 		for i, s := range found {
 			p := Pulse{Newest: Retired}
 			if s != nil && s.is(replicated) {
-				c := sh.replicas.choices[some[i].ref.Slot()]
-				p = Pulse{Newest: c.newest, Gap: c.gap, Withdrawn: c.withdrawn}
+				c := sh.replicas.Of(some[i].ref.Slot())
+				p = Pulse{Newest: c.Newest(), Gap: c.Gap(), Withdrawn: c.Withdrawn()}
 				s = nil
-				if c.lead != noSlot && c.leadFrom <= c.newest {
-					s = sh.live.at(c.lead)
+				if lead := c.Lead(p.Newest); lead != noSlot {
+					s = sh.live.at(lead)
 				}
 			} else if s != nil {
 				p = Pulse{Newest: s.newest, Gap: s.gap}
@@ -44,12 +44,4 @@ func (sh *Shard) Pulses(dst []Pulse, ss []ID) []Pulse {
 		}
 	}
 	return dst
-}
-
-// gapBetween returns Pulse.Gap for a series whose newest time moves from one time to a later one.
-func gapBetween(from, to int64) int32 {
-	if gap := uint64(to - from); gap < 1<<31 {
-		return int32(gap)
-	}
-	return 0
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -52,15 +53,16 @@ func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 type reading struct {
 	location
 	segment.Range
-	files       []*file // hold the samples that are not in memory, and may be read without a lock
-	turnChanges uint32  // at the start
+	files       []*file      // hold the samples that are not in memory, and may be read without a lock
+	pairFiles   []pairs.File // the same, if unsure
+	turnChanges uint32       // at the start
 }
 
 // beginRead fills rd, and replaces dst with the samples that are in memory. If rd then has turns, loadShown must do the rest.
 func (sh *Shard) beginRead(rd *reading, h *Series, mint, maxt int64, dst *Samples) error {
 	err := sh.beginInMemory(rd, h, mint, maxt, dst)
 	if rd.unsure && err == nil {
-		rd.turns, err = sh.filedTurns(rd.files, h.key, rd.Range)
+		rd.turns, err = sh.chooser.FiledTurns(rd.pairFiles, h.key, rd.Range)
 	}
 	return err
 }
@@ -73,12 +75,13 @@ func (sh *Shard) beginInMemory(rd *reading, h *Series, mint, maxt int64, dst *Sa
 		rd.location = location{newest: s.newest, key: h.key, series: s}
 	} else {
 		rd.location = sh.locate(h, rd.MinT, maxt)
-		rd.turnChanges = *sh.turnChanges.of(h.key)
+		rd.turnChanges = sh.chooser.TurnChanges(h.key)
 	}
 	dst.Reset()
 	dst.Newest = rd.newest
 	if sh.err != nil || rd.series == nil || rd.turns != nil {
 		rd.files = sh.files
+		rd.pairFiles = sh.pairFiles
 		return sh.err
 	}
 	rd.files, err = sh.readMemory(rd.series, rd.MinT, maxt, dst)

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -68,7 +69,7 @@ func (sh *Shard) recallEnding(id ID, samples *Samples) error {
 	n := len(samples.T)
 	found.stale = n > 0 && value.IsStaleNaN(samples.V[n-1])
 	if n > 1 {
-		found.gap = gapBetween(samples.T[n-2], samples.T[n-1])
+		found.gap = segment.GapBetween(samples.T[n-2], samples.T[n-1])
 	}
 	sh.recalled.Store(id.ref, found)
 	return nil

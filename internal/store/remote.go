@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/wire"
@@ -68,16 +68,13 @@ func (sh *Shard) attachSources(files []*file) {
 	}
 }
 
-// errRemote means that a read under the shard's lock would need the bucket.
-var errRemote = errors.New("the samples are in a remote file")
-
-// requireLocal returns errRemote if a load of a series would read the bucket.
+// requireLocal returns segment.ErrRemote if a load of a series would read the bucket.
 func requireLocal(files []*file, key segment.Key, in segment.Range) error {
 	for _, f := range files {
 		if needs, err := f.NeedsObject(key, in); err != nil {
 			return f.wrap(err)
 		} else if needs {
-			return errRemote
+			return segment.ErrRemote
 		}
 	}
 	return nil
@@ -91,7 +88,7 @@ func (sh *Shard) RemoteUntil(s Series, maxt int64) bool {
 	}
 	in := segment.Range{MinT: p.floor, MaxT: maxt}
 	replicas, err := sh.namedReplicas(s.key, in)
-	isRemote := func(r turn.Replica) bool { return requireLocal(files, streamKey(s.key, r), in) != nil }
+	isRemote := func(r turn.Replica) bool { return requireLocal(files, pairs.StreamKey(s.key, r), in) != nil }
 	return err != nil || slices.ContainsFunc(append(replicas, turn.Unnamed), isRemote)
 }
 

@@ -41,8 +41,8 @@ func (x *fetcher) extendStreak(src *partSource, metric uint32) (times segment.Ra
 	case s.asked[src.serial]:
 		s.window = min(4*s.window, mostAhead)
 	case !src.stub.Overlaps(s.times.MinT, s.times.MaxT):
-		s.times = hull(s.times, src.stub.Range)
-		s.times = widened(s.times, 3*min(s.times.MaxT/2-s.times.MinT/2, 1<<60))
+		s.times = s.times.Hull(src.stub.Range)
+		s.times = s.times.Widened(3 * min(s.times.MaxT/2-s.times.MinT/2, 1<<60))
 	}
 	s.last = now
 	return s.times, s.window

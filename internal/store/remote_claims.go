@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -66,7 +67,7 @@ func eachMended(b *batch.Batch, visit func(c *batch.Claim, ref batch.Ref, t int6
 }
 
 func guessesOf(series segment.Key, role dedup.Role) segment.Key {
-	return streamKey(series, replicaOf(role.Name()))
+	return pairs.StreamKey(series, pairs.ReplicaOf(role.Name()))
 }
 
 // seekGuesses adds to old what a batch needs to guess or refute an end before some time.
@@ -90,7 +91,7 @@ func (sh *Shard) seekGuesses(b *batch.Batch, before int64, old map[segment.Key]s
 				seek(sh.live.at(slot).key, t)
 			}
 		case c.Act == batch.Offer && ref.Provisional():
-			seek(keyOf(b.Defines[ref.Slot()]), t)
+			seek(pairs.KeyOf(b.Defines[ref.Slot()]), t)
 		case c.Act == batch.Offer:
 			if s := sh.live.byRef(ref); s != nil && s.is(replicated) {
 				seek(s.key, t)

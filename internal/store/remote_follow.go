@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -254,7 +255,6 @@ func unlisted(f *file, others []*file, retained segment.Range) ([]segment.Entry,
 	for i := range listings {
 		byKey[listings[i].Key] = &listings[i]
 	}
-	retiredAt := func(note string) string { return note[:min(len(note), noteIndexBytes)] }
 	for _, other := range others {
 		if !other.holding().sharesEntries(f.holding().stretch) {
 			continue
@@ -264,7 +264,7 @@ func unlisted(f *file, others []*file, retained segment.Range) ([]segment.Entry,
 			if own == nil {
 				return
 			}
-			if theirs.MinT <= max(own.MinT, retained.MinT) && theirs.MaxT >= own.MaxT && retiredAt(theirs.Note) >= retiredAt(own.Note) {
+			if theirs.MinT <= max(own.MinT, retained.MinT) && theirs.MaxT >= own.MaxT && pairs.RetiredAt(theirs.Note) >= pairs.RetiredAt(own.Note) {
 				delete(byKey, own.Key)
 			}
 			own.Absorb(theirs.Range, theirs.Note)

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -212,7 +213,7 @@ func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before i
 		own := sought{times: times, neighbours: w.start != 0}
 		if w.ref.Provisional() {
 			lset = b.Defines[w.ref.Slot()]
-			seek(keyOf(lset), own)
+			seek(pairs.KeyOf(lset), own)
 		} else if s := sh.live.byRef(w.ref); s != nil {
 			lset = sh.live.labels(w.ref.Slot())
 			seek(s.key, own)
@@ -241,9 +242,9 @@ func (sh *Shard) lookUp(key segment.Key, what sought, scratch *Samples) (stored 
 		}
 		in := segment.Range{MinT: times[0], MaxT: times[n-1]}
 		if what.apart {
-			in = widened(in, longestExportInterval)
+			in = in.Widened(longestExportInterval)
 		} else if what.neighbours {
-			in = widened(in, minReach)
+			in = in.Widened(minReach)
 		}
 		ok = fetchSoon(files, key, in) && ok
 		ok = ok && sh.Load(Series{ID: ID{key, asStored}}, in.MinT, in.MaxT, scratch) == nil

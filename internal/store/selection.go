@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -210,7 +211,7 @@ func (sel *Selection) listMemory(mint int64) {
 	sel.mint = mint
 	sel.generation = sh.generation
 	sel.looseFrom = max(sh.deletions.looseFrom(mint, sh.horizon.Time), noSamples+1)
-	if len(sh.replicas.names) > 0 && mint <= sh.localFrom()+dedup.LongestDelay { // A listing may end at a delayed marker that has expired, or is a guess.
+	if sh.replicas.HasNames() && mint <= sh.localFrom()+dedup.LongestDelay { // A listing may end at a delayed marker that has expired, or is a guess.
 		sel.looseFrom = noSamples + 1
 	}
 	sel.listedUntil = noSamples
@@ -251,7 +252,7 @@ func (sel *Selection) listLimbo() {
 		if e := r.entry(); e.Overlaps(sel.mint, sel.maxt) {
 			view.Classes(&hits[k], &classes)
 			if r.choice != nil {
-				e.Range = withDelayedEnd(e.Range)
+				e.Range = pairs.WithDelayedEnd(e.Range)
 			}
 			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: classes[0]}, e.Range, e.Place, sel.listedUntil)
 		}
@@ -304,7 +305,7 @@ func (sel *Selection) readPage() error {
 				s.filed = false
 			} else if note := p.Note(row); note != "" && sel.oneRead {
 				s.turns = sel.turnsOf(note)
-				life = withDelayedEnd(life)
+				life = pairs.WithDelayedEnd(life)
 			}
 			if classed {
 				s.class, s.lset = sel.classes.of(p, row)
@@ -331,7 +332,7 @@ func (sel *Selection) readPage() error {
 func (sel *Selection) turnsOf(note string) *catalogTurns {
 	if note != sel.lastNote {
 		sel.lastNote = strings.Clone(note)
-		sel.lastTurns = &catalogTurns{listedTurns(note), sel.generation}
+		sel.lastTurns = &catalogTurns{pairs.ListedTurns(note), sel.generation}
 	}
 	return sel.lastTurns
 }

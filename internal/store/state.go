@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/labelpool"
+	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
@@ -44,7 +45,7 @@ const isReturned, isLoaded, isStream = 1, 2, 4
 
 // snapshot copies the series into room, if they fit.
 func (st *state) snapshot(capacity []savedSeries) *snapshot {
-	out := &snapshot{state: *st, slots: len(st.live.places), series: capacity[:0], encodedReplicas: st.appendReplicas(nil)}
+	out := &snapshot{state: *st, slots: len(st.live.places), series: capacity[:0], encodedReplicas: st.replicas.Append(nil)}
 	out.rewrites, out.families, out.pairs = st.rewrites.Folded(), maps.Clone(st.families), st.pairs.clone()
 	out.registers = st.registers.Clone()
 	out.exemplars = exemplar.Table{}
@@ -171,7 +172,7 @@ func decodeSections(sections []byte) (st state, places []head.Place, err error) 
 		case stateMoves:
 			st.moves = readMoves(r)
 		case stateReplicas:
-			st.readReplicas(r)
+			st.replicas.Read(r, liveForPairs{&st}, liveForPairs{&st}.streams)
 		case stateWriters:
 			st.writers = readWriterStates(r, &st.live)
 		case stateSuspects:
@@ -340,7 +341,7 @@ func (l *liveSet) read(r *wire.Reader, form labelForm) (loaded map[uint32]int64)
 		}
 		lset := pool.Labels(id.labels)
 		if marks&isStream != 0 {
-			s.key, s.traits = keyOf(lset), aStream
+			s.key, s.traits = pairs.KeyOf(lset), aStream
 		} else {
 			s.key, s.traits = segment.KeyOf(lset), 0
 		}

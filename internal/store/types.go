@@ -23,7 +23,7 @@ const (
 	// Retired is what Newest gives for a series that is not live.
 	Retired = math.MinInt64
 	// noSamples is what Newest gives for a live series that has none.
-	noSamples = Retired + 1
+	noSamples = segment.NoSamples
 )
 
 // Series is a handle. It stays usable across checkpoints, compaction and retirement. The handles of a live series are

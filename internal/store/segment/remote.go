@@ -13,6 +13,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// ErrRemote is for a caller that would need a remote segment's object, and may not wait for it.
+var ErrRemote = errors.New("the samples are in a remote file")
+
 // remoteField makes a segment a stub.
 const remoteField wire.Field = 26
 

@@ -15,7 +15,6 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -36,18 +35,6 @@ const (
 	headerSize = len(magic) + 1
 	footerSize = 5*8 + 5*4
 )
-
-// Range is an inclusive range of times. It is empty if MinT > MaxT.
-type Range struct{ MinT, MaxT int64 }
-
-// Overlaps reports whether r shares a time with [mint, maxt].
-func (r Range) Overlaps(mint, maxt int64) bool { return max(r.MinT, mint) <= min(r.MaxT, maxt) }
-
-func (r Range) contains(o Range) bool { return r.MinT <= o.MinT && o.MaxT <= r.MaxT }
-
-func (r *Range) widen(mint, maxt int64) { r.MinT, r.MaxT = min(r.MinT, mint), max(r.MaxT, maxt) }
-
-func allTimes() Range { return Range{math.MinInt64, math.MaxInt64} }
 
 // Segment is one open file. It is safe for concurrent use.
 type Segment struct {

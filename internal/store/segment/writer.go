@@ -14,9 +14,6 @@ import (
 // flushSize is how much a Writer gathers for one write.
 const flushSize = 64 << 10
 
-// NoTimes returns the empty range.
-func NoTimes() Range { return Range{math.MaxInt64, math.MinInt64} }
-
 // Writer streams one segment. Its first error sticks, and Finish returns it.
 type Writer struct {
 	slice    block.Samples // scratch

@@ -1,10 +1,8 @@
-package store
+package pairs
 
 import (
 	"errors"
 	"math"
-
-	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
@@ -37,8 +35,8 @@ func isBacklog(behind int64, gap int32) bool {
 
 // add takes in writes that are near enough to the earlier ones to be chosen with them, and reports whether they were.
 func (d *debt) add(w familyWrites) bool {
-	all := hull(d.postponed, w.Range)
-	isNear := widened(d.postponed, 2*dedup.Reach).Overlaps(w.MinT, w.MaxT)
+	all := d.postponed.Hull(w.Range)
+	isNear := d.postponed.Widened(2*dedup.Reach).Overlaps(w.MinT, w.MaxT)
 	if !isNear || uint64(all.MaxT-all.MinT) > chosenAtOnce {
 		return false
 	}
@@ -49,7 +47,7 @@ func (d *debt) add(w familyWrites) bool {
 
 // postpones charges some writes to the family that begins with c. If it returns false they are to be chosen now, and w has
 // grown by those that were postponed.
-func (c *choice) postpones(w *familyWrites) bool {
+func (c *Choice) postpones(w *familyWrites) bool {
 	d := c.debt
 	if d == nil {
 		return false
@@ -62,7 +60,7 @@ func (c *choice) postpones(w *familyWrites) bool {
 		return true
 	}
 	c.debt = nil
-	w.MinT = widened(d.postponed, dedup.Reach).MinT // The turns are Unknown from there.
+	w.MinT = d.postponed.Widened(dedup.Reach).MinT // The turns are Unknown from there.
 	w.MaxT = d.postponed.MaxT
 	w.backlog = d.backlog
 	return false
@@ -72,7 +70,7 @@ func (c *choice) postpones(w *familyWrites) bool {
 // there settles the family, and the rest of the backlog needs none.
 func (w *familyWrites) reachLead(names replicaNames) {
 	c := w.list[0].choice
-	if !w.backlog || c.lead == noSlot || names.compare(w.list[0].replica, c.turns.Last().Replica) <= 0 {
+	if !w.backlog || c.lead == NoSlot || names.compare(w.list[0].replica, c.turns.Last().Replica) <= 0 {
 		return
 	}
 	if c.leadFrom <= w.MaxT && uint64(c.newest-w.MaxT) <= chosenAtOnce {
@@ -81,7 +79,7 @@ func (w *familyWrites) reachLead(names replicaNames) {
 }
 
 // charge notes what a choice has cost the family that begins with c.
-func (c *choice) charge(w familyWrites, work int) {
+func (c *Choice) charge(w familyWrites, work int) {
 	work -= workPerSample * w.samples
 	if w.backlog && work > 0 {
 		last := w.list[len(w.list)-1]
@@ -90,35 +88,36 @@ func (c *choice) charge(w familyWrites, work int) {
 }
 
 // forgetChoice leaves to reads the choice in the range that some writes affect.
-func (sh *Shard) forgetChoice(f *family, w familyWrites) {
-	affected := widened(w.Range, dedup.Reach)
+func (ch *Chooser) forgetChoice(f *family, w familyWrites) {
+	affected := w.Range.Widened(dedup.Reach)
 	for i := range f.members {
 		m := &f.members[i]
 		if m.live() && len(w.to(m.choice)) > 0 {
-			sh.findDelayedMarker(m, affected)
+			ch.findDelayedMarker(m, affected)
 		}
-		if m.live() && len(f.members) > 1 && !sh.endsWithValue(m) { // dedup.FollowTotal may put off its marker.
-			m.life = withDelayedEnd(m.life)
+		if m.live() && len(f.members) > 1 && !ch.endsWithValue(m) { // dedup.FollowTotal may put off its marker.
+			m.life = WithDelayedEnd(m.life)
 		}
-		sh.leaveToReads(m, sh.live.at(w.list[0].choice.slot).metric, affected)
+		ch.leaveToReads(m, w.list[0].choice.slot, affected)
 	}
 }
 
 // leaveToReads makes a series' turns Unknown in a range, and tells readers that all of it may have changed.
-func (sh *Shard) leaveToReads(m *member, metric uint32, in segment.Range) {
+// sibling is as in Shard.TellRetired.
+func (ch *Chooser) leaveToReads(m *member, sibling uint32, in segment.Range) {
 	changed := segment.Range{MinT: max(in.MinT, m.life.MinT), MaxT: min(in.MaxT, m.shownUntil())}
 	if changed.MinT > changed.MaxT {
 		return
 	}
-	sh.noteNewTurns(m)
+	ch.noteNewTurns(m)
 	if !m.live() {
-		sh.tellRetired(m, metric, changed)
+		ch.tellRetired(m, sibling, changed)
 		return
 	}
 	c := m.choice
-	c.turns = m.revise(in, turn.Always(turn.Unknown), sh.floor).Trim(maxTurns)
+	c.turns = m.revise(in, turn.Always(turn.Unknown), *ch.floor).Trim(maxTurns)
 	c.findLead()
-	sh.tellChanges(c, changed, shownEnd{in, changed.MaxT, noSamples})
+	ch.tellChanges(c, changed, shownEnd{in, changed.MaxT, segment.NoSamples})
 	if in.Overlaps(c.newest, c.newest) {
 		c.gap = 0
 		c.withdrawn = true
@@ -127,44 +126,38 @@ func (sh *Shard) leaveToReads(m *member, metric uint32, in segment.Range) {
 
 // findDelayedMarker lengthens the life of a live member that now ends with a delayed marker in the affected range. That cannot
 // be left to reads, since a shard's copies must agree on each series' newest time.
-func (sh *Shard) findDelayedMarker(m *member, affected segment.Range) {
-	if m.life.MaxT >= affected.MaxT || sh.endsWithValue(m) {
+func (ch *Chooser) findDelayedMarker(m *member, affected segment.Range) {
+	if m.life.MaxT >= affected.MaxT || ch.endsWithValue(m) {
 		return
 	}
-	if end := sh.delayedEnd(m, affected.MaxT); end > m.life.MaxT && affected.Overlaps(end, end) {
+	if end := ch.delayedEnd(m, affected.MaxT); end > m.life.MaxT && affected.Overlaps(end, end) {
 		m.life.MaxT = end
-		sh.live.at(m.choice.slot).setNewest(end)
+		ch.shard.SetNewest(m.choice.slot, end)
 	}
 }
 
 // delayedEnd returns the time of a delayed marker at or beyond the end of a live member's life, or else math.MinInt64.
 // If only the bucket could tell, it returns a bound that is at most latest.
-func (sh *Shard) delayedEnd(m *member, latest int64) int64 {
-	f := sh.newFamily(true)
+func (ch *Chooser) delayedEnd(m *member, latest int64) int64 {
+	f := ch.newFamily(true)
 	defer f.release()
-	switch err := f.loadAlone(*m, widened(segment.Range{MinT: m.life.MaxT, MaxT: m.life.MaxT}, dedup.DelayedReach)); {
-	case errors.Is(err, errRemote):
-		last := max(sh.namedSpan(m.key, m.choice).MaxT, m.choice.othersUntil)
+	switch err := f.loadAlone(*m, segment.Range{MinT: m.life.MaxT, MaxT: m.life.MaxT}.Widened(dedup.DelayedReach)); {
+	case errors.Is(err, segment.ErrRemote):
+		last := max(ch.NamedSpan(m.key, m.choice).MaxT, m.choice.othersUntil)
 		return min(last+dedup.LongestDelay, latest)
 	case err != nil:
-		sh.err = err
+		ch.shard.Fail(err)
 		return math.MinInt64
 	}
 	return f.chooser.LastDelayed(f.streams[0], m.choice.zeroFails, m.life.MaxT)
 }
 
 // endsWithValue reports whether a live stream has a sample other than a stale marker at the end of a live member's life.
-func (sh *Shard) endsWithValue(m *member) bool {
-	for _, stream := range m.choice.streams {
-		if stream.slot == noSlot || sh.live.at(stream.slot).newest != m.life.MaxT {
-			continue
+func (ch *Chooser) endsWithValue(m *member) bool {
+	for slot := range m.choice.Streams {
+		if ch.shard.At(slot).Newest == m.life.MaxT {
+			return ch.shard.EndsWithValue(slot)
 		}
-		s := sh.live.at(stream.slot)
-		if _, v, known := s.last(); known {
-			return !value.IsStaleNaN(v)
-		}
-		last := sh.readUnderLock(s, s.key, s.newest, s.newest)
-		return len(last.V) > 0 && !value.IsStaleNaN(last.V[0])
 	}
 	return false
 }

@@ -1,4 +1,4 @@
-package store
+package pairs
 
 import (
 	"encoding/binary"
@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
@@ -19,13 +20,13 @@ import (
 
 // family gathers what dedup.Choose needs: the streams of one series, or of all the buckets of a histogram, over a range.
 type family struct {
-	sh      *Shard
-	locked  bool // the caller holds the shard's mu
+	ch      *Chooser
+	locked  bool // the caller holds the shard's lock
 	members []member
 	work    int // of loading, as postpone.go counts it
 	// A load that is budgeted gives up on histograms that are tooWide.
 	budgeted, tooWide bool
-	// kinLabels is those of any member. A caller that does not hold mu sets it for choose.
+	// kinLabels is those of any member. A caller that does not hold the lock sets it for choose.
 	kinLabels labels.Labels
 
 	// choose sets these.
@@ -37,7 +38,7 @@ type family struct {
 	from     int64            // the runs say nothing of earlier times
 
 	chooser dedup.Chooser
-	buffers []Samples
+	buffers []block.Samples
 	turns   turn.List
 }
 
@@ -47,7 +48,7 @@ type member struct {
 	life  segment.Range
 	turns turn.List // from the last choice
 	// choice is nil for a series that only files know, and lset is empty for a live one.
-	choice  *choice
+	choice  *Choice
 	lset    labels.Labels
 	note    string
 	changes uint32 // of a live one's choice
@@ -56,19 +57,19 @@ type member struct {
 func (m *member) live() bool { return m.lset.IsEmpty() }
 
 // shownUntil returns a time after which the series shows nothing. A stale marker that kin have moved can lie beyond its life.
-// The caller holds mu.
+// The caller holds the lock.
 func (m *member) shownUntil() int64 {
 	if m.live() {
 		return max(m.life.MaxT, m.choice.newest)
 	}
-	return withDelayedEnd(m.life).MaxT
+	return WithDelayedEnd(m.life).MaxT
 }
 
 var spareFamilies = sync.Pool{New: func() any { return new(family) }}
 
-func (sh *Shard) newFamily(locked bool) *family {
+func (ch *Chooser) newFamily(locked bool) *family {
 	f := spareFamilies.Get().(*family)
-	f.sh = sh
+	f.ch = ch
 	f.locked = locked
 	f.work = 0
 	return f
@@ -77,7 +78,7 @@ func (sh *Shard) newFamily(locked bool) *family {
 func (f *family) release() {
 	clear(f.members)
 	f.members = f.members[:0]
-	f.sh = nil
+	f.ch = nil
 	spareFamilies.Put(f)
 }
 
@@ -86,50 +87,57 @@ func (f *family) inMemory(look func()) {
 	if f.locked {
 		look()
 	} else {
-		f.sh.reading(look)
+		f.ch.reading(look)
 	}
 }
 
-// liveMember needs mu.
-func (sh *Shard) liveMember(c *choice) member {
-	s := sh.live.at(c.slot)
-	return member{key: s.key, life: segment.Range{MinT: s.oldest, MaxT: s.newest}, turns: c.turns, choice: c, changes: c.changes}
+// liveMember needs the lock.
+func (ch *Chooser) liveMember(c *Choice) member {
+	s := ch.shard.At(c.slot)
+	return member{key: s.Key, life: segment.Range{MinT: s.Oldest, MaxT: s.Newest}, turns: c.turns, choice: c, changes: c.changes}
 }
 
-// limboMember needs mu.
-func (sh *Shard) limboMember(r *retiree) member {
-	turns := r.choice.turns.Forget(sh.replicas.outdated[r.key.Metric()])
-	return member{key: r.key, life: r.entry().Range, turns: turns, choice: r.choice, lset: r.lset}
+// limboMember needs the lock.
+func (ch *Chooser) limboMember(r Retiree) member {
+	return member{key: r.Key, life: r.Life, turns: ch.StillValid(r.Key, r.Choice.turns), choice: r.Choice, lset: r.Labels}
 }
 
 // A series with replicas has a note in the catalog: the index of the entry that retired it, and then its turns. The index is
 // big-endian, so that the latest note is the greatest.
 const noteIndexBytes = 8
 
-func appendNote(dst []byte, index uint64, turns turn.List) []byte {
-	return turns.Append(binary.BigEndian.AppendUint64(dst, index))
+// CatalogNote returns the note of a series that the entry with some index has retired.
+func (c *Choice) CatalogNote(index uint64) string {
+	return string(c.turns.Append(binary.BigEndian.AppendUint64(nil, index)))
 }
 
-func listedTurns(note string) turn.List {
+// RetiredAt returns the part of a note that names the entry, and sorts like its index.
+func RetiredAt(note string) string { return note[:min(len(note), noteIndexBytes)] }
+
+// ListedTurns returns those of a note.
+func ListedTurns(note string) turn.List {
 	r := wire.NewReader([]byte(note))
 	r.Take(noteIndexBytes)
 	return turn.Read(r)
 }
 
+// ListedChoice returns the choice of a retired series that has some note.
+func ListedChoice(note string) *Choice { return &Choice{turns: ListedTurns(note)} }
+
 // addListing takes in one of a retired series' listings, which may come in any order.
 func (m *member) addListing(e segment.Entry, outdated turn.List) {
 	if e.Note > m.note {
-		*m = member{key: e.Key, life: e.Range, turns: listedTurns(e.Note).Forget(outdated), lset: e.Labels, note: e.Note}
+		*m = member{key: e.Key, life: e.Range, turns: ListedTurns(e.Note).Forget(outdated), lset: e.Labels, note: e.Note}
 	}
 }
 
 // filedMember looks in the catalogs for a series that may show a sample in a range. Its turns are nil if it has no replicas.
-func filedMember(files []*file, key segment.Key, in segment.Range, outdated turn.List) (m member, err error) {
+func filedMember(files []File, key segment.Key, in segment.Range, outdated turn.List) (m member, err error) {
 	wanted := func(k segment.Key) bool { return k == key }
-	in.MinT = widened(in, dedup.LongestDelay).MinT
+	in.MinT = in.Widened(dedup.LongestDelay).MinT
 	for _, f := range files {
 		if err := f.Siblings(key, nil, in, wanted, func(e segment.Entry) { m.addListing(e, outdated) }); err != nil {
-			return m, f.wrap(err)
+			return m, f.Wrap(err)
 		}
 	}
 	return m, nil
@@ -163,26 +171,26 @@ func (f *family) addBuckets(bucket labels.Labels, in segment.Range) error {
 		return lset.Has(model.BucketLabel) && lset.Len() == bucket.Len() && index.Matches(lset, all)
 	}
 	var (
-		files    []*file
+		files    []File
 		outdated turn.List
 	)
 	f.inMemory(func() {
-		sh := f.sh
-		files = sh.files
-		outdated = sh.replicas.outdated[key.Metric()]
-		if h := sh.replicas.histograms[key]; h != nil {
+		ch := f.ch
+		files = ch.shard.Files()
+		outdated = ch.outdated[key.Metric()]
+		if h := ch.histograms[key]; h != nil {
 			for _, c := range h.buckets[:min(len(h.buckets), maxBuckets+1)] {
-				f.members = append(f.members, sh.liveMember(c))
+				f.members = append(f.members, ch.liveMember(c))
 			}
 		}
 		if len(f.members) > maxBuckets {
 			return
 		}
-		sh.eachRetiree(ofSource, func(r *retiree) {
-			if r.choice != nil && r.overlaps(in.MinT, in.MaxT) && belongs(r.lset) {
-				f.members = append(f.members, sh.limboMember(r))
+		for _, r := range ch.shard.SelectLimbo(ofSource, in) {
+			if belongs(r.Labels) {
+				f.members = append(f.members, ch.limboMember(r))
 			}
-		})
+		}
 	})
 	filed := map[segment.Key]member{}
 	isFull := func() bool { return len(f.members)+len(filed) > maxBuckets }
@@ -198,7 +206,7 @@ func (f *family) addBuckets(bucket labels.Labels, in segment.Range) error {
 			}
 		})
 		if err != nil {
-			return file.wrap(err)
+			return file.Wrap(err)
 		}
 	}
 	for _, m := range filed {
@@ -207,20 +215,20 @@ func (f *family) addBuckets(bucket labels.Labels, in segment.Range) error {
 	return nil
 }
 
-// addLive makes f the family of a live series, with the members that have samples from a time on. The caller holds mu for writing.
-func (f *family) addLive(c *choice, from int64) error {
+// addLive makes f the family of a live series, with the members that have samples from a time on. The caller holds the lock for writing.
+func (f *family) addLive(c *Choice, from int64) error {
 	h := c.histogram
 	if c.isAlone() || h.retiredUntil < from {
 		for member := range c.family {
-			f.members = append(f.members, f.sh.liveMember(member))
+			f.members = append(f.members, f.ch.liveMember(member))
 		}
 		return nil
 	}
-	err := f.addBuckets(f.sh.live.labels(c.slot), segment.Range{MinT: from, MaxT: math.MaxInt64})
+	err := f.addBuckets(f.ch.shard.Labels(c.slot), segment.Range{MinT: from, MaxT: math.MaxInt64})
 	if len(f.members) > maxBuckets {
 		return err
 	}
-	h.retiredUntil = max(from, noSamples) - 1
+	h.retiredUntil = max(from, segment.NoSamples) - 1
 	for i := range f.members {
 		if m := &f.members[i]; !m.live() {
 			h.retiredUntil = max(h.retiredUntil, m.life.MaxT)
@@ -232,12 +240,12 @@ func (f *family) addLive(c *choice, from int64) error {
 // findReplicas lists those that may have samples in a range.
 func (f *family) findReplicas(in segment.Range) (err error) {
 	var (
-		files  []*file
+		files  []File
 		others []segment.Key
 	)
 	list := f.replicas[:0]
 	f.inMemory(func() {
-		files = f.sh.files
+		files = f.ch.shard.Files()
 		for i := range f.members {
 			m := &f.members[i]
 			if m.choice == nil || m.choice.othersUntil >= in.MinT {
@@ -251,7 +259,7 @@ func (f *family) findReplicas(in segment.Range) (err error) {
 	}
 	slices.Sort(list)
 	f.inMemory(func() {
-		names := f.sh.replicas.names
+		names := f.ch.names
 		list = names.keepNamed(slices.Compact(list))
 		if len(others) > 0 {
 			list = slices.Insert(list, 0, turn.Unnamed)
@@ -265,16 +273,14 @@ func (f *family) findReplicas(in segment.Range) (err error) {
 	return err
 }
 
-func histogramCount(h *histogram.FloatHistogram) float64 { return h.Count }
-
-// reduce is histogramCount. In a budgeted load, decoding an unusually wide histogram comes out of extraWorkPerEntry.
+// reduce gives a histogram's count. In a budgeted load, decoding an unusually wide histogram comes out of extraWorkPerEntry.
 func (f *family) reduce(h *histogram.FloatHistogram) float64 {
 	const freeBuckets, bucketsPerWork = 1024, 4
 	if excess := len(h.PositiveBuckets) + len(h.NegativeBuckets) - freeBuckets; f.budgeted && excess > 0 {
-		f.sh.kinWork += excess / bucketsPerWork
-		f.tooWide = f.sh.kinWork > extraWorkPerEntry
+		f.ch.kinWork += excess / bucketsPerWork
+		f.tooWide = f.ch.kinWork > extraWorkPerEntry
 	}
-	return histogramCount(h)
+	return h.Count
 }
 
 // load reads every stream's samples in a range. If the family is too large, it keeps only one member.
@@ -303,7 +309,7 @@ func (f *family) loadFrom(from int64, in segment.Range) error {
 
 func (f *family) loadStreams(from int64, in segment.Range, budgeted bool) error {
 	for len(f.buffers) < len(f.members)*len(f.replicas) {
-		f.buffers = append(f.buffers, Samples{Reduce: f.reduce, Admit: func(int) bool { return !f.tooWide }})
+		f.buffers = append(f.buffers, block.Samples{Reduce: f.reduce, Admit: func(int) bool { return !f.tooWide }})
 	}
 	f.budgeted = budgeted
 	f.tooWide = false
@@ -312,7 +318,7 @@ func (f *family) loadStreams(from int64, in segment.Range, budgeted bool) error 
 		f.streams[i] = f.streams[i][:0]
 		for rank, replica := range f.replicas {
 			dst := &f.buffers[i*len(f.replicas)+rank]
-			key := streamKey(f.members[i].key, replica)
+			key := StreamKey(f.members[i].key, replica)
 			err := f.loadStream(key, segment.Range{MinT: from, MaxT: in.MaxT}, dst)
 			if err == nil && len(dst.T) == 0 && from > in.MinT {
 				err = f.loadStream(key, in, dst)
@@ -330,23 +336,11 @@ func (f *family) loadStreams(from int64, in segment.Range, budgeted bool) error 
 	return nil
 }
 
-func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (err error) {
-	var files []*file
-	dst.Reset()
-	f.inMemory(func() {
-		in.MinT = max(in.MinT, f.sh.floor)
-		files = f.sh.files
-		if s := f.sh.inMemory(key); s != nil {
-			files, err = f.sh.readMemory(s, max(in.MinT, s.oldest), in.MaxT, dst)
-		}
-	})
-	if err == nil && f.locked && in.MinT < f.sh.horizon.Time {
-		err = requireLocal(files, key, in)
+func (f *family) loadStream(key segment.Key, in segment.Range, dst *block.Samples) error {
+	if f.locked {
+		return f.ch.shard.LoadLocked(key, in, dst)
 	}
-	if err != nil {
-		return err
-	}
-	return loadFiles(files, key, in.MinT, in.MaxT, dst)
+	return f.ch.shard.Load(key, in, dst)
 }
 
 // choose applies the function to what has been loaded, for a range.
@@ -359,7 +353,7 @@ func (f *family) choose(zeroFails bool, in segment.Range) error {
 	for i := range f.members {
 		f.ends = append(f.ends, f.lastShown(i, in).last)
 	}
-	if err := f.moveMarkers(withDelayedEnd(in)); err != nil {
+	if err := f.moveMarkers(WithDelayedEnd(in)); err != nil {
 		return err
 	}
 	total := f.findTotal()
@@ -386,9 +380,9 @@ func (f *family) withinBudget(choose func()) error {
 			free += freePerSample * len(s.T)
 		}
 	}
-	c.Budget = free + max(extraWorkPerEntry-f.sh.kinWork, 0)/workPerJudgement
+	c.Budget = free + max(extraWorkPerEntry-f.ch.kinWork, 0)/workPerJudgement
 	choose()
-	f.sh.kinWork += max(c.Spent-free, 0) * workPerJudgement
+	f.ch.kinWork += max(c.Spent-free, 0) * workPerJudgement
 	if c.IsOverBudget() {
 		return errTooMuchWork
 	}
@@ -407,7 +401,7 @@ func (f *family) findTotal() int {
 // anyLabels returns those of some member.
 func (f *family) anyLabels() labels.Labels {
 	if f.locked {
-		return f.sh.labelsOf(f.members[0])
+		return f.ch.labelsOf(f.members[0])
 	}
 	return f.kinLabels
 }
@@ -431,8 +425,8 @@ func (f *family) timesIn(i int, p turn.Piece) segment.Range {
 		if p.Replica != replica && p.Replica != turn.Unknown {
 			continue
 		}
-		if times := timesWithin(f.streams[i][rank].T, p.MinT, p.MaxT); len(times) > 0 {
-			span = hull(span, segment.Range{MinT: times[0], MaxT: times[len(times)-1]})
+		if times := segment.TimesWithin(f.streams[i][rank].T, p.MinT, p.MaxT); len(times) > 0 {
+			span = span.Hull(segment.Range{MinT: times[0], MaxT: times[len(times)-1]})
 		}
 	}
 	return span
@@ -446,15 +440,4 @@ func (f *family) markersIn(i int, p turn.Piece) segment.Range {
 		return segment.NoTimes()
 	}
 	return span
-}
-
-// timesWithin returns the part of some ascending times that lies in [mint, maxt].
-func timesWithin(times []int64, mint, maxt int64) []int64 {
-	from, _ := slices.BinarySearch(times, mint)
-	times = times[from:]
-	to, found := slices.BinarySearch(times, maxt)
-	if found {
-		to++
-	}
-	return times[:to]
 }

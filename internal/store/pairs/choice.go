@@ -1,4 +1,4 @@
-package store
+package pairs
 
 import (
 	"encoding/binary"
@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
@@ -18,7 +17,8 @@ import (
 )
 
 const (
-	noSlot = math.MaxUint32
+	// NoSlot stands for a stream that is not live.
+	NoSlot = math.MaxUint32
 	// maxTurns bounds a series' memory. Reads choose again where older turns have been dropped.
 	maxTurns = 64
 	// The buckets of a histogram that exceeds either of these are chosen one by one. Choosing them together takes work
@@ -26,13 +26,13 @@ const (
 	maxBuckets, maxReplicas = 512, 32
 )
 
-// choice is what a series with replicas shows. Copies of a shard may differ in it, since it is only a cache. It does not
+// Choice is what a series with replicas shows. Copies of a shard may differ in it, since it is only a cache. It does not
 // change once the series has retired.
-type choice struct {
+type Choice struct {
 	newest int64 // as in Pulse. It stays when the sample at that time is withdrawn
 	gap    int32
 	slot   uint32 // of the series
-	// lead is the slot of the stream that has the last turn, since leadFrom. It is noSlot unless that stream is live.
+	// lead is the slot of the stream that has the last turn, since leadFrom. It is NoSlot unless that stream is live.
 	lead uint32
 	// settled is as in package dedup. The sample at newest is then the lead's last, and from hiddenFrom on the lead hides
 	// what the worse streams append.
@@ -57,7 +57,7 @@ type choice struct {
 
 type stream struct {
 	replica turn.Replica
-	slot    uint32 // or noSlot
+	slot    uint32 // or NoSlot
 	// mayHaveEnded is false if the last sample is known to be no stale marker.
 	mayHaveEnded bool
 }
@@ -65,7 +65,7 @@ type stream struct {
 // histogramState joins the buckets of a classic histogram, which are chosen together. Those without replicas have no part in that.
 type histogramState struct {
 	key          segment.Key
-	buckets      []*choice // the live ones
+	buckets      []*Choice // the live ones
 	retiredUntil int64     // no other has a later sample
 }
 
@@ -75,7 +75,7 @@ func bucketsKey(bucket labels.Labels) segment.Key {
 }
 
 // family visits the live series that are chosen together with c, and c itself.
-func (c *choice) family(visit func(*choice) bool) {
+func (c *Choice) family(visit func(*Choice) bool) {
 	if c.isAlone() {
 		visit(c)
 		return
@@ -83,10 +83,10 @@ func (c *choice) family(visit func(*choice) bool) {
 	slices.Values(c.histogram.buckets)(visit)
 }
 
-func (c *choice) isAlone() bool { return c.histogram == nil || len(c.histogram.buckets) > maxBuckets }
+func (c *Choice) isAlone() bool { return c.histogram == nil || len(c.histogram.buckets) > maxBuckets }
 
 // first returns the same series for all of a family.
-func (c *choice) first() *choice {
+func (c *Choice) first() *Choice {
 	if c.isAlone() {
 		return c
 	}
@@ -94,34 +94,70 @@ func (c *choice) first() *choice {
 }
 
 // unsettleNear follows a write at t that is yet to be chosen. A series stays settled if no append can interact with that.
-func (c *choice) unsettleNear(t int64) {
-	beyond := widened(segment.Range{MinT: t, MaxT: t}, 2*dedup.Reach+1).MaxT
+func (c *Choice) unsettleNear(t int64) {
+	beyond := segment.Range{MinT: t, MaxT: t}.Widened(2*dedup.Reach + 1).MaxT
 	for member := range c.family {
 		member.settled = member.settled && member.newest > beyond
 		member.hiddenFrom = max(member.hiddenFrom, beyond)
 	}
 }
 
-func (c *choice) unsettle() {
+func (c *Choice) unsettle() {
 	for member := range c.family {
 		member.settled = false
 	}
 }
 
 // rank orders the slots of the series' streams. Its own comes first.
-func (c *choice) rank(slot uint32) int {
+func (c *Choice) rank(slot uint32) int {
 	return slices.IndexFunc(c.streams, func(s stream) bool { return s.slot == slot })
 }
 
 // dropExpired drops the streams whose replica has lost its name, and so its rank.
-func (c *choice) dropExpired(names replicaNames) {
-	c.streams = slices.DeleteFunc(c.streams, func(s stream) bool { return s.slot == noSlot && names[s.replica].name == "" })
+func (c *Choice) dropExpired(names replicaNames) {
+	c.streams = slices.DeleteFunc(c.streams, func(s stream) bool { return s.slot == NoSlot && names[s.replica].name == "" })
 }
 
-func (c *choice) liveStreams() int { return int(c.live) }
+// Slot is that of the series.
+func (c *Choice) Slot() uint32 { return c.slot }
+
+// Newest is the newest time that readers have been told of.
+func (c *Choice) Newest() int64 { return c.newest }
+
+// Gap is how far the sample at Newest moved that time, or 0 if that is not known.
+func (c *Choice) Gap() int32 { return c.gap }
+
+// Withdrawn reports whether there may be no sample at Newest, since another replica's has taken its place.
+func (c *Choice) Withdrawn() bool { return c.withdrawn }
+
+// Lead returns the slot of the live stream that the series shows from a time on, or NoSlot if there is no such stream.
+func (c *Choice) Lead(from int64) uint32 {
+	if c.leadFrom > from {
+		return NoSlot
+	}
+	return c.lead
+}
+
+// Turns says which stream the series shows at each time.
+func (c *Choice) Turns() turn.List { return c.turns }
+
+// Changes rises whenever what the turns stand for may change.
+func (c *Choice) Changes() uint32 { return c.changes }
+
+// LiveStreams counts the streams that have a slot.
+func (c *Choice) LiveStreams() int { return int(c.live) }
+
+// Streams visits the slot and the replica of each live stream, by rank.
+func (c *Choice) Streams(visit func(uint32, turn.Replica) bool) {
+	for _, s := range c.streams {
+		if s.slot != NoSlot && !visit(s.slot, s.replica) {
+			return
+		}
+	}
+}
 
 // appendReplicas appends those of c.streams. c may be nil.
-func (c *choice) appendReplicas(dst []turn.Replica) []turn.Replica {
+func (c *Choice) appendReplicas(dst []turn.Replica) []turn.Replica {
 	for i := 0; c != nil && i < len(c.streams); i++ {
 		dst = append(dst, c.streams[i].replica)
 	}
@@ -129,9 +165,9 @@ func (c *choice) appendReplicas(dst []turn.Replica) []turn.Replica {
 }
 
 // findLead must follow any change of the turns or the streams.
-func (c *choice) findLead() {
+func (c *Choice) findLead() {
 	last := c.turns.Last()
-	c.lead = noSlot
+	c.lead = NoSlot
 	c.leadFrom = last.From
 	if last.Replica == turn.Unnamed {
 		c.lead = c.slot
@@ -143,72 +179,84 @@ func (c *choice) findLead() {
 	}
 }
 
-func (st *replicaState) setChoice(slot uint32, c *choice) {
+func (st *State) setChoice(slot uint32, c *Choice) {
 	for int(slot) >= len(st.choices) {
-		st.choices = appendTight(st.choices, nil)
+		if n := len(st.choices); n == cap(st.choices) { // The built-in append would leave a third of the array unused.
+			st.choices = append(make([]*Choice, 0, n+n/8+4), st.choices...)
+		}
+		st.choices = append(st.choices, nil)
 	}
 	st.choices[slot] = c
 }
 
-// choiceInMemory returns that of a series which is live or in limbo, or else nil. The caller holds mu.
-func (sh *Shard) choiceInMemory(key segment.Key) *choice {
-	if slot, live := sh.live.find(key); live && sh.live.at(slot).is(replicated) {
-		return sh.replicas.choices[slot]
+// InMemory returns that of a series which is live or in limbo, or else nil. The caller holds the lock.
+func (ch *Chooser) InMemory(key segment.Key) *Choice {
+	if slot, live := ch.shard.Find(key); live {
+		return ch.ofSeries(slot)
 	}
-	if r := sh.limbo[key.Metric()][key]; r != nil {
-		return r.choice
+	return ch.shard.InLimbo(key).Choice
+}
+
+// ofSeries returns nil unless a slot holds a series with replicas.
+func (st *State) ofSeries(slot uint32) *Choice {
+	if c := st.Find(slot); c != nil && c.slot == slot {
+		return c
 	}
 	return nil
 }
 
 // newChoice returns the choice of a series that has no live stream.
-func newChoice(s *series, turns turn.List) *choice {
-	return &choice{newest: s.newest, gap: s.gap, withdrawn: true, turns: turns, othersUntil: s.newest}
+func newChoice(s Series, turns turn.List) *Choice {
+	return &Choice{newest: s.Newest, gap: s.Gap, withdrawn: true, turns: turns, othersUntil: s.Newest}
+}
+
+// Revive gives a series that has come back to life the choice that it had when it retired.
+func (ch *Chooser) Revive(slot uint32, retired *Choice) {
+	s := ch.shard.At(slot)
+	c := newChoice(s, ch.StillValid(s.Key, retired.turns))
+	c.streams = slices.Clone(retired.streams)
+	ch.addChoice(ch.shard, slot, c)
+	ch.reachMovedMarkers(ch.shard, c)
 }
 
 // addChoice makes a live series one with replicas.
-func (st *state) addChoice(slot uint32, c *choice) {
-	s := st.live.at(slot)
-	s.traits |= replicated
-	if s.is(steady) { // A replica's samples keep another beat.
-		s.traits = s.traits&^steady | isWatched
-	}
-	st.reviewOdd(s)
-	st.replicas.setChoice(slot, c)
+func (st *State) addChoice(live Live, slot uint32, c *Choice) {
+	live.MarkReplicated(slot)
+	st.setChoice(slot, c)
 	c.slot = slot
-	c.dropExpired(st.replicas.names)
-	c.zeroFails = dedup.ZeroFails(st.live.Value(slot, segment.NameLabel))
+	c.dropExpired(st.names)
+	c.zeroFails = dedup.ZeroFails(live.Value(slot, segment.NameLabel))
 	c.findLead()
-	lset := st.live.labels(slot)
-	st.replicas.joinKin(c, kinKey(lset), s.newest)
+	lset := live.Labels(slot)
+	st.joinKin(c, kinKey(lset), live.At(slot).Newest)
 	if !lset.Has(model.BucketLabel) {
 		return
 	}
 	key := bucketsKey(lset)
-	if st.replicas.histograms == nil {
-		st.replicas.histograms = map[segment.Key]*histogramState{}
+	if st.histograms == nil {
+		st.histograms = map[segment.Key]*histogramState{}
 	}
-	if st.replicas.histograms[key] == nil {
-		st.replicas.histograms[key] = &histogramState{key: key, retiredUntil: st.retiredUntil}
+	if st.histograms[key] == nil {
+		st.histograms[key] = &histogramState{key: key, retiredUntil: live.RetiredUntil()}
 	}
-	c.histogram = st.replicas.histograms[key]
+	c.histogram = st.histograms[key]
 	c.place = int32(len(c.histogram.buckets))
 	c.histogram.buckets = append(c.histogram.buckets, c)
 }
 
 // addStream joins a stream that has become live to its series. It returns false unless that is live and has a choice.
-func (st *state) addStream(slot uint32) bool {
-	replica := st.replicas.names.addStream(st.live.Value(slot, batch.StreamLabel))
-	seriesSlot, live := st.live.find(streamKey(st.live.at(slot).key, replica)) // streamKey is its own inverse
-	if !live || !st.live.at(seriesSlot).is(replicated) {
+func (st *State) addStream(live Live, slot uint32) bool {
+	replica := st.names.addStream(live.Value(slot, batch.StreamLabel))
+	seriesSlot, isLive := live.Find(StreamKey(live.At(slot).Key, replica)) // StreamKey is its own inverse
+	c := st.ofSeries(seriesSlot)
+	if !isLive || c == nil {
 		return false
 	}
-	c := st.replicas.choices[seriesSlot]
-	if c.liveStreams() >= freeStreams {
-		st.replicas.weight++
+	if c.LiveStreams() >= FreeStreams {
+		st.weight++
 	}
 	rank, known := slices.BinarySearchFunc(c.streams, replica, func(s stream, r turn.Replica) int {
-		return st.replicas.names.compare(s.replica, r)
+		return st.names.compare(s.replica, r)
 	})
 	if !known {
 		c.streams = slices.Insert(c.streams, rank, stream{replica: replica})
@@ -219,112 +267,83 @@ func (st *state) addStream(slot uint32) bool {
 	if replica == c.turns.Last().Replica {
 		c.lead = slot
 	}
-	st.replicas.setChoice(slot, c)
+	st.setChoice(slot, c)
 	return true
 }
 
-// beginStream is addStream for a stream that an entry defines.
-func (sh *Shard) beginStream(seriesSlot, slot uint32) {
-	s := sh.live.at(seriesSlot)
-	if !s.is(replicated) {
-		sh.addChoice(seriesSlot, newChoice(s, turn.Always(turn.Unnamed)))
-		sh.joinHistogram(sh.replicas.choices[seriesSlot])
+// BeginStream joins a stream that an entry has made live to its series.
+func (ch *Chooser) BeginStream(seriesSlot, slot uint32) {
+	s := ch.shard.At(seriesSlot)
+	if ch.ofSeries(seriesSlot) == nil {
+		ch.addChoice(ch.shard, seriesSlot, newChoice(s, turn.Always(turn.Unnamed)))
+		ch.joinHistogram(ch.choices[seriesSlot])
 	}
-	c := sh.replicas.choices[seriesSlot]
+	c := ch.choices[seriesSlot]
 	if len(c.streams) == cap(c.streams) {
-		c.streams = slices.DeleteFunc(c.streams, func(old stream) bool { return sh.inMemory(streamKey(s.key, old.replica)) == nil })
+		c.streams = slices.DeleteFunc(c.streams, func(old stream) bool { return !ch.shard.InMemory(StreamKey(s.Key, old.replica)) })
 	}
-	sh.addStream(slot)
-}
-
-// replicaIn returns whose samples a slot holds. It is that of a stream, or of a series with replicas.
-func (sh *Shard) replicaIn(slot uint32) turn.Replica {
-	series := sh.live.at(sh.replicas.choices[slot].slot)
-	return turn.Replica(sh.live.at(slot).key.Lo ^ series.key.Lo)
+	ch.addStream(ch.shard, slot)
 }
 
 // endStream takes a stream that retires out of its series' choice.
-func (sh *Shard) endStream(slot uint32) {
-	c := sh.replicas.choices[slot]
+func (ch *Chooser) endStream(slot uint32) {
+	c := ch.choices[slot]
 	ending := &c.streams[c.rank(slot)]
-	newest := sh.live.at(slot).newest
-	sh.replicas.names.retireStream(ending.replica, newest)
-	if c.liveStreams() > freeStreams {
-		sh.replicas.weight--
+	newest := ch.shard.At(slot).Newest
+	ch.names.retireStream(ending.replica, newest)
+	if c.LiveStreams() > FreeStreams {
+		ch.weight--
 	}
 	if c.lead == slot {
 		c.unsettle()
-		c.lead = noSlot
+		c.lead = NoSlot
 	}
-	ending.slot = noSlot
+	ending.slot = NoSlot
 	c.live--
 	c.othersUntil = max(c.othersUntil, newest)
-	sh.replicas.choices[slot] = nil
+	ch.choices[slot] = nil
 }
 
-// endChoice takes the choice from a series that retires, and returns it.
-func (sh *Shard) endChoice(slot uint32) *choice {
-	c := sh.replicas.choices[slot]
-	sh.replicas.choices[slot] = nil
-	sh.replicas.leaveKin(c)
+// EndSeries takes the choice from a series that retires, and returns it.
+func (ch *Chooser) EndSeries(slot uint32) *Choice {
+	c := ch.choices[slot]
+	ch.choices[slot] = nil
+	ch.leaveKin(c)
 	if h := c.histogram; h != nil {
 		last := len(h.buckets) - 1
 		h.buckets[c.place] = h.buckets[last]
 		h.buckets[c.place].place = c.place
 		h.buckets = slices.Delete(h.buckets, last, last+1)
-		h.retiredUntil = max(h.retiredUntil, sh.live.at(slot).newest)
+		h.retiredUntil = max(h.retiredUntil, ch.shard.At(slot).Newest)
 		if len(h.buckets) == 0 {
-			delete(sh.replicas.histograms, h.key)
+			delete(ch.histograms, h.key)
 		}
 		c.histogram = nil
 	}
 	return c
 }
 
-// endStreams ends the streams among some slots that are due to retire. It returns the slots that may do so: a series
+// EndStreams ends the streams among some slots that are due to retire. It returns the slots that may do so: a series
 // outlives its streams.
-func (sh *Shard) endStreams(slots []uint32) []uint32 {
+func (ch *Chooser) EndStreams(slots []uint32) []uint32 {
 	for _, slot := range slots {
-		if sh.live.at(slot).is(aStream) && sh.replicas.choices[slot] != nil {
-			sh.endStream(slot)
+		if c := ch.Find(slot); c != nil && c.slot != slot {
+			ch.endStream(slot)
 		}
 	}
 	return slices.DeleteFunc(slots, func(slot uint32) bool {
-		return sh.live.at(slot).is(replicated) && sh.replicas.choices[slot].liveStreams() > 0
+		c := ch.ofSeries(slot)
+		return c != nil && c.live > 0
 	})
 }
 
-// latestStream returns the slot whose samples tell whether a series has ended: that of its newest live stream, or else its own.
-func (sh *Shard) latestStream(slot uint32) uint32 {
-	series := sh.live.at(slot)
-	if !series.is(replicated) {
-		return slot
-	}
-	latest, newest := slot, int64(noSamples)
-	if hasOwnSender := series.gap > 0; hasOwnSender {
-		newest = series.newest - 1
-	}
-	for _, s := range sh.replicas.choices[slot].streams {
-		if s.slot != noSlot && sh.live.at(s.slot).newest > newest {
-			latest, newest = s.slot, sh.live.at(s.slot).newest
-		}
-	}
-	return latest
-}
-
-// noteStreamSample follows each sample that is stored in a stream. In a settled series most need no look at any other.
-// The rest wait for rechoose, at the end of the entry.
-func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.FloatHistogram, appended bool) {
-	c := sh.replicas.choices[slot]
-	s := sh.live.at(c.slot)
-	s.oldest = min(s.oldest, t)
-	s.setNewest(max(s.newest, t))
+// Note follows each sample that is stored in a slot of c. v is a histogram's count, gap is the slot's as in Series, and oldest is
+// that of the whole series. Note returns true if the sample is simply shown, and the caller must then tell readers of an append.
+//
+// In a settled series most samples need no look at any other. The rest wait for EndEntry.
+func (ch *Chooser) Note(c *Choice, slot uint32, t int64, v float64, appended bool, gap int32, oldest int64) (shown bool) {
 	if slot == c.slot {
 		c.othersUntil = max(c.othersUntil, t)
-	}
-	sh.live.writes.Move(t)
-	if h != nil {
-		v = h.Count
 	}
 	failed := value.IsStaleNaN(v) || (c.zeroFails && v == 0)
 	isRoutine := c.settled && appended && !failed
@@ -332,32 +351,34 @@ func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.
 	if isRoutine && slot == c.lead && c.takeGap(ahead) {
 		c.newest = t
 		c.gap = int32(ahead)
-		sh.tellAppend(s, c.slot, t)
 		if c.kin.list != nil {
-			sh.noteKinSample(c, nil, t, v, appended)
+			ch.noteKinSample(c, nil, t, v, appended, gap, oldest)
 		}
-		return
+		return true
 	}
 	rank := c.rank(slot)
+	var own *stream
+	if rank >= 0 {
+		own = &c.streams[rank]
+	}
 	if c.kin.list != nil {
-		var own *stream
-		if rank >= 0 {
-			own = &c.streams[rank]
-		}
-		sh.noteKinSample(c, own, t, v, appended)
+		ch.noteKinSample(c, own, t, v, appended, gap, oldest)
 	}
 	covered := c.hiddenFrom <= t && ahead <= c.patience()
-	if isRoutine && covered && rank > c.rank(c.lead) && c.streams[rank].replica != replicaOf(batch.FilledStream) {
-		return
+	if isRoutine && covered && rank > c.rank(c.lead) && own.replica != ch.filled {
+		return false
 	}
-	sh.noteUnchosen(unchosen{
-		Range: segment.Range{MinT: t, MaxT: t}, choice: c, replica: sh.replicaIn(slot),
-		samples: 1, backlog: isBacklog(s.newest-t, sh.live.at(slot).gap),
-	})
+	replica := turn.Unnamed
+	if own != nil {
+		replica = own.replica
+	}
+	backlog := isBacklog(ch.shard.At(c.slot).Newest-t, gap)
+	ch.noteUnchosen(unchosen{Range: segment.Instant(t), choice: c, replica: replica, samples: 1, backlog: backlog})
+	return false
 }
 
 // takeGap reports whether a settled series stays so when its lead appends after a gap.
-func (c *choice) takeGap(gap int64) bool {
+func (c *Choice) takeGap(gap int64) bool {
 	if c.pace != nil {
 		return c.pace.Append(gap)
 	}
@@ -365,29 +386,29 @@ func (c *choice) takeGap(gap int64) bool {
 }
 
 // patience returns how far ahead of a settled series' lead the other streams stay hidden.
-func (c *choice) patience() int64 {
+func (c *Choice) patience() int64 {
 	if c.pace != nil {
 		return c.pace.Allowance
 	}
 	return dedup.Patience(int64(c.gap))
 }
 
-// forgetDeleted drops the turns that a deletion may have changed. They lie beyond its ends, or if it has taken only some of a
+// ForgetDeleted drops the turns that a deletion may have changed. They lie beyond its ends, or if it has taken only some of a
 // histogram's buckets, in its range too.
-func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewest int64) {
-	if len(sh.replicas.names) == 0 && len(sh.replicas.choices) == 0 {
+func (ch *Chooser) ForgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewest int64) {
+	if ch.IsEmpty() {
 		return
 	}
 	shardNewest = min(shardNewest, math.MaxInt64-2*dedup.LongestDelay) + dedup.LongestDelay
 	deleted := segment.Range{MinT: d.MinT, MaxT: min(d.MaxT, shardNewest)}
-	around := widened(deleted, dedup.Reach)
+	around := deleted.Widened(dedup.Reach)
 	around.MaxT = min(around.MaxT, shardNewest)
 	zones := []segment.Range{{MinT: around.MinT, MaxT: min(deleted.MinT, shardNewest) + dedup.LongestDelay}, {MinT: deleted.MaxT, MaxT: around.MaxT}}
 	if slices.ContainsFunc(slices.Concat(d.Selectors...), func(m *labels.Matcher) bool { return m.Name == model.BucketLabel }) {
 		zones = []segment.Range{around}
 	}
 	zones = slices.DeleteFunc(zones, func(z segment.Range) bool { return z.MinT >= z.MaxT })
-	sh.revision++
+	ch.revision++
 	done := map[uint32]bool{}
 	sources := map[uint64]bool{}
 	for _, key := range r.Keys {
@@ -395,30 +416,30 @@ func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewes
 		if hasStreams := len(r.Variants(key)) > 1; hasStreams && !done[key.Metric()] {
 			done[key.Metric()] = true
 			for _, z := range zones {
-				sh.replicas.outdate(key.Metric(), z)
+				ch.outdate(key.Metric(), z)
 			}
 		}
-		if c := sh.choiceInMemory(key); c != nil { // A deletion empties limbo first, so the series is live.
-			c.newest = min(c.newest, sh.live.at(c.slot).newest)
-			sh.forgetTurns(c, zones)
+		if c := ch.InMemory(key); c != nil { // A deletion empties limbo first, so the series is live.
+			c.newest = min(c.newest, ch.shard.At(c.slot).Newest)
+			ch.forgetTurns(c, zones)
 			if c.kin.list != nil {
-				sh.replicas.doubtEvents(c, around.MaxT)
+				ch.doubtEvents(c, around.MaxT)
 			}
 			for i := range c.streams {
 				c.streams[i].mayHaveEnded = true
 			}
 		}
 	}
-	sh.forgetKin(sources, d.MinT, zones)
+	ch.forgetKin(sources, d.MinT, zones)
 }
 
 // forgetTurns makes the turns of a live family Unknown in some ranges. It tells no reader.
-func (sh *Shard) forgetTurns(c *choice, zones []segment.Range) {
+func (ch *Chooser) forgetTurns(c *Choice, zones []segment.Range) {
 	for member := range c.family {
 		member.turns = member.turns.ForgetEnds()
 		for _, z := range zones {
 			member.turns = member.turns.Replace(z.MinT, z.MaxT, turn.Always(turn.Unknown)).Trim(maxTurns)
-			member.newest = max(member.newest, min(z.MaxT, sh.live.at(member.slot).newest))
+			member.newest = max(member.newest, min(z.MaxT, ch.shard.At(member.slot).Newest))
 		}
 		member.changes++
 		member.gap = 0
@@ -428,7 +449,7 @@ func (sh *Shard) forgetTurns(c *choice, zones []segment.Range) {
 	}
 }
 
-func (c *choice) append(dst []byte) []byte {
+func (c *Choice) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(c.slot))
 	dst = binary.AppendVarint(dst, c.newest)
 	dst = binary.AppendUvarint(dst, uint64(c.gap))
@@ -439,8 +460,8 @@ func (c *choice) append(dst []byte) []byte {
 	return c.turns.Append(dst)
 }
 
-func readChoice(r *wire.Reader) *choice {
-	return &choice{
+func readChoice(r *wire.Reader) *Choice {
+	return &Choice{
 		slot: uint32(r.Uvarint()), newest: r.Varint(), gap: int32(r.Uvarint()), withdrawn: r.Bool(),
 		settled: r.Bool(), hiddenFrom: r.Varint(), othersUntil: r.Varint(), turns: turn.Read(r),
 	}

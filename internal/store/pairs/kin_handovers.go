@@ -1,4 +1,4 @@
-package store
+package pairs
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ const extraWorkPerEntry = 1 << 20
 var errTooMuchWork = errors.New("too much work for one entry")
 
 func isLeftToReads(err error) bool {
-	return errors.Is(err, errRemote) || errors.Is(err, errTooMuchWork)
+	return errors.Is(err, segment.ErrRemote) || errors.Is(err, errTooMuchWork)
 }
 
 // kinSearch finds the events and handovers of one kin.
@@ -32,15 +32,15 @@ type kinSearch struct {
 }
 
 // searchKin returns a search that the caller must release.
-func (sh *Shard) searchKin(locked bool, key uint64, lset labels.Labels) kinSearch {
-	return kinSearch{sh.newFamily(locked), key, lset}
+func (ch *Chooser) searchKin(locked bool, key uint64, lset labels.Labels) kinSearch {
+	return kinSearch{ch.newFamily(locked), key, lset}
 }
 
 // testimony is what events tell a kin.
 type testimony struct{ kin, digest uint64 }
 
 // listEvents replaces those that a live series lists. It returns the times at which the listed events of its kin now tell something else.
-func (st *replicaState) listEvents(c *choice, events []dedup.Event, listed segment.Range) segment.Range {
+func (st *State) listEvents(c *Choice, events []dedup.Event, listed segment.Range) segment.Range {
 	news := segment.NoTimes()
 	if st.witnesses == nil && len(events) > 0 {
 		st.witnesses = map[testimony]int{}
@@ -49,7 +49,7 @@ func (st *replicaState) listEvents(c *choice, events []dedup.Event, listed segme
 		told := testimony{c.kin.list.key, e.Digest}
 		st.witnesses[told]++
 		if st.witnesses[told] == 1 {
-			news = hull(news, instant(e.T))
+			news = news.Hull(segment.Instant(e.T))
 		}
 	}
 	for _, e := range c.kin.events {
@@ -57,7 +57,7 @@ func (st *replicaState) listEvents(c *choice, events []dedup.Event, listed segme
 		st.witnesses[told]--
 		if st.witnesses[told] == 0 {
 			delete(st.witnesses, told)
-			news = hull(news, instant(e.T))
+			news = news.Hull(segment.Instant(e.T))
 		}
 	}
 	c.kin.events = events
@@ -65,15 +65,13 @@ func (st *replicaState) listEvents(c *choice, events []dedup.Event, listed segme
 	return news
 }
 
-func (st *replicaState) forgetEvents(c *choice) {
+func (st *State) forgetEvents(c *Choice) {
 	st.listEvents(c, nil, segment.Range{MinT: c.kin.changedUntil + 1, MaxT: math.MaxInt64})
 }
 
-func instant(t int64) segment.Range { return segment.Range{MinT: t, MaxT: t} }
-
-// listsEvents reports whether a series lists all its events in a range. The caller holds mu.
-func (sh *Shard) listsEvents(c *choice, in segment.Range) bool {
-	return c.kin.listed.MinT <= in.MinT && in.MaxT <= c.kin.listed.MaxT && !sh.mayBeginAtFloor(in.MinT)
+// listsEvents reports whether a series lists all its events in a range. The caller holds the lock.
+func (ch *Chooser) listsEvents(c *Choice, in segment.Range) bool {
+	return c.kin.listed.MinT <= in.MinT && in.MaxT <= c.kin.listed.MaxT && !ch.mayBeginAtFloor(in.MinT)
 }
 
 func eventsWithin(events []dedup.Event, in segment.Range) []dedup.Event {
@@ -89,13 +87,13 @@ func eventsWithin(events []dedup.Event, in segment.Range) []dedup.Event {
 func (k kinSearch) eventsOf(m member, in segment.Range) (events []dedup.Event, err error) {
 	isListed := false
 	if m.live() {
-		k.inMemory(func() { events, isListed = m.choice.kin.events, k.sh.listsEvents(m.choice, in) })
+		k.inMemory(func() { events, isListed = m.choice.kin.events, k.ch.listsEvents(m.choice, in) })
 	}
 	switch {
 	case isListed:
 	case !k.locked:
 		return k.loadEvents(m, in, nil)
-	case k.sh.kinWork > extraWorkPerEntry:
+	case k.ch.kinWork > extraWorkPerEntry:
 		return nil, errTooMuchWork
 	default:
 		before := k.work
@@ -105,14 +103,14 @@ func (k kinSearch) eventsOf(m member, in segment.Range) (events []dedup.Event, e
 		} else {
 			events, err = k.loadEvents(m, in, nil)
 		}
-		k.sh.kinWork += k.work - before
+		k.ch.kinWork += k.work - before
 	}
 	return eventsWithin(events, in), err
 }
 
 // relist makes a live series list its events in a range, and around it for the next writes. It returns what listEvents does.
 func (k kinSearch) relist(m member, in segment.Range, holding []dedup.Event) (news segment.Range, _ error) {
-	in = segment.Range{MinT: widened(in, dedup.KinReach).MinT, MaxT: widened(in, dedup.Reach).MaxT}
+	in = segment.Range{MinT: in.Widened(dedup.KinReach).MinT, MaxT: in.Widened(dedup.Reach).MaxT}
 	events, err := k.loadEvents(m, in, holding)
 	if err != nil {
 		return segment.NoTimes(), err
@@ -120,12 +118,12 @@ func (k kinSearch) relist(m member, in segment.Range, holding []dedup.Event) (ne
 	if in.MaxT >= m.life.MaxT {
 		in.MaxT = math.MaxInt64
 	}
-	return k.sh.replicas.listEvents(m.choice, events, in), nil
+	return k.ch.listEvents(m.choice, events, in), nil
 }
 
 func (k kinSearch) loadEvents(m member, in segment.Range, holding []dedup.Event) ([]dedup.Event, error) {
 	const eventWork = 100
-	needed := widened(in, dedup.KinReach)
+	needed := in.Widened(dedup.KinReach)
 	k.members = append(k.members[:0], m)
 	if err := k.findReplicas(needed); err != nil {
 		return nil, err
@@ -146,12 +144,12 @@ func (k kinSearch) loadEvents(m member, in segment.Range, holding []dedup.Event)
 
 // markersOf returns the stale markers in a range that a series has near its handovers. moves is false if it has no handover there.
 func (k kinSearch) markersOf(m member, in segment.Range) (markers []dedup.Marker, moves bool, _ error) {
-	events, err := k.eventsOf(m, widened(in, dedup.LongestDelay))
+	events, err := k.eventsOf(m, in.Widened(dedup.LongestDelay))
 	if err != nil {
 		return nil, false, err
 	}
 	for _, e := range events {
-		if !widened(in, e.Near()).Overlaps(e.T, e.T) {
+		if !in.Widened(e.Near()).Overlaps(e.T, e.T) {
 			continue
 		}
 		handovers, err := k.handoversAround(e.T)
@@ -173,11 +171,11 @@ func (f *family) moveMarkers(in segment.Range) error {
 		key = l.key
 	}
 	mayMove := false
-	f.inMemory(func() { mayMove = f.sh.mayHandOver(f.sh.replicas.kin[key], widened(in, dedup.HandoverReach).MinT) })
+	f.inMemory(func() { mayMove = f.ch.mayHandOver(f.ch.kin[key], in.Widened(dedup.HandoverReach).MinT) })
 	if key == 0 || !mayMove || !slices.ContainsFunc(f.streams[0], dedup.Stream.HasEvents) {
 		return nil
 	}
-	search := f.sh.searchKin(f.locked, key, f.anyLabels())
+	search := f.ch.searchKin(f.locked, key, f.anyLabels())
 	defer search.release()
 	for i, m := range f.members {
 		markers, _, err := search.markersOf(m, in)
@@ -196,21 +194,21 @@ func (k kinSearch) handoversAround(t int64) (dedup.Handovers, error) {
 	if k.locked {
 		last = 1<<18 - 1
 	}
-	p := kinPeriod{k.locked, widened(segment.Range{MinT: t &^ last, MaxT: t | last}, dedup.HandoverReach)}
+	p := kinPeriod{k.locked, segment.Range{MinT: t &^ last, MaxT: t | last}.Widened(dedup.HandoverReach)}
 	var found *foundHandovers
-	k.inMemory(func() { found = k.sh.handovers.entry(k.key, p, k.sh.generation, k.sh.floor) })
+	k.inMemory(func() { found = k.ch.handovers.entry(k.key, p, k.ch.shard.Generation(), *k.ch.floor) })
 	found.once.Do(func() {
 		found.list, found.err = k.findHandovers(p.Range)
-		k.sh.handovers.weigh(len(found.list))
+		k.ch.handovers.weigh(len(found.list))
 		if found.err != nil {
-			k.sh.handovers.forget(k.key, p.Range)
+			k.ch.handovers.forget(k.key, p.Range)
 		}
 	})
 	return found.list, found.err
 }
 
 func (k kinSearch) findHandovers(in segment.Range) (dedup.Handovers, error) {
-	if k.locked && k.sh.kinWork > extraWorkPerEntry {
+	if k.locked && k.ch.kinWork > extraWorkPerEntry {
 		return nil, errTooMuchWork
 	}
 	kin, err := k.findKin(in)
@@ -232,7 +230,7 @@ func (k kinSearch) findHandovers(in segment.Range) (dedup.Handovers, error) {
 		}
 	}
 	if k.locked {
-		k.sh.kinWork += len(kin) + len(all)
+		k.ch.kinWork += len(kin) + len(all)
 	}
 	return dedup.FindHandovers(all), nil
 }

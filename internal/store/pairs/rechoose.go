@@ -1,4 +1,4 @@
-package store
+package pairs
 
 import (
 	"cmp"
@@ -13,7 +13,7 @@ import (
 // unchosen is a range in which the entry being applied has added samples to a stream, and of which the turns know nothing yet.
 type unchosen struct {
 	segment.Range
-	choice  *choice
+	choice  *Choice
 	replica turn.Replica
 	samples int
 	backlog bool // as isBacklog tells of some sample
@@ -35,7 +35,7 @@ func joinWrites(list []unchosen) familyWrites {
 	slices.SortStableFunc(list, func(a, b unchosen) int { return cmp.Compare(a.choice.slot, b.choice.slot) })
 	w := familyWrites{Range: segment.NoTimes(), list: list}
 	for _, u := range list {
-		w.Range = hull(w.Range, u.Range)
+		w.Range = w.Range.Hull(u.Range)
 		w.samples += u.samples
 		w.backlog = w.backlog || u.backlog
 	}
@@ -43,7 +43,7 @@ func joinWrites(list []unchosen) familyWrites {
 }
 
 // to returns the writes to one series. c may be nil.
-func (w familyWrites) to(c *choice) []unchosen {
+func (w familyWrites) to(c *Choice) []unchosen {
 	if c == nil {
 		return nil
 	}
@@ -55,125 +55,121 @@ func (w familyWrites) to(c *choice) []unchosen {
 	return w.list[from:to]
 }
 
-func (sh *Shard) noteUnchosen(u unchosen) {
+func (ch *Chooser) noteUnchosen(u unchosen) {
 	u.choice.unsettleNear(u.MaxT)
-	if n := len(sh.unchosen); n > 0 {
-		last := &sh.unchosen[n-1]
-		if last.choice == u.choice && last.replica == u.replica && widened(last.Range, dedup.Reach).Overlaps(u.MinT, u.MaxT) {
-			last.Range = hull(last.Range, u.Range)
+	if n := len(ch.unchosen); n > 0 {
+		last := &ch.unchosen[n-1]
+		if last.choice == u.choice && last.replica == u.replica && last.Range.Widened(dedup.Reach).Overlaps(u.MinT, u.MaxT) {
+			last.Range = last.Range.Hull(u.Range)
 			last.samples += u.samples
 			last.backlog = last.backlog || u.backlog
 			return
 		}
 	}
-	sh.unchosen = append(sh.unchosen, u)
+	ch.unchosen = append(ch.unchosen, u)
 }
 
 // joinHistogram is for a series that has just got its first replica. If it is a bucket, its samples so far now bear on
 // the other buckets, wherever those have replicas.
-func (sh *Shard) joinHistogram(c *choice) {
-	s := sh.live.at(c.slot)
-	if c.histogram == nil || s.newest == noSamples {
+func (ch *Chooser) joinHistogram(c *Choice) {
+	s := ch.shard.At(c.slot)
+	if c.histogram == nil || s.Newest == segment.NoSamples {
 		return
 	}
-	f := sh.newFamily(true)
+	f := ch.newFamily(true)
 	defer f.release()
-	own := segment.Range{MinT: s.oldest, MaxT: s.newest}
-	sh.err = cmp.Or(sh.err, f.addLive(c, widened(own, dedup.Reach).MinT))
+	own := segment.Range{MinT: s.Oldest, MaxT: s.Newest}
+	ch.shard.Fail(f.addLive(c, own.Widened(dedup.Reach).MinT))
 	named := segment.NoTimes()
 	for _, m := range f.members {
-		if m.key != s.key {
-			named = hull(named, sh.namedSpan(m.key, m.choice))
+		if m.key != s.Key {
+			named = named.Hull(ch.NamedSpan(m.key, m.choice))
 		}
 	}
-	if near := widened(named, dedup.Reach); near.Overlaps(own.MinT, own.MaxT) {
+	if near := named.Widened(dedup.Reach); near.Overlaps(own.MinT, own.MaxT) {
 		shared := segment.Range{MinT: max(own.MinT, near.MinT), MaxT: min(own.MaxT, near.MaxT)}
-		sh.noteUnchosen(unchosen{Range: shared, choice: c, replica: turn.Unnamed})
+		ch.noteUnchosen(unchosen{Range: shared, choice: c, replica: turn.Unnamed})
 	}
 }
 
-// namedSpan returns the times of the samples that replicas have sent of a series. c is nil unless the series is in memory.
-// The caller holds mu for writing, and a failure stops the shard.
-func (sh *Shard) namedSpan(key segment.Key, c *choice) segment.Range {
+// NamedSpan returns the times of the samples that replicas have sent of a series. c is nil unless the series is in memory.
+// The caller holds the lock for writing, and a failure stops the shard.
+func (ch *Chooser) NamedSpan(key segment.Key, c *Choice) segment.Range {
 	span := segment.NoTimes()
-	replicas, err := appendFiledReplicas(c.appendReplicas(nil), sh.files, key, segment.Range{MinT: math.MinInt64, MaxT: sh.retiredUntil})
-	sh.err = cmp.Or(sh.err, err)
-	for _, r := range sh.replicas.names.keepNamed(replicas) {
-		if s := sh.inMemory(streamKey(key, r)); s != nil {
-			span = hull(span, segment.Range{MinT: s.oldest, MaxT: s.newest})
-		} else {
-			span = hull(span, sh.filedSpan(streamKey(key, r)))
-		}
+	replicas, err := appendFiledReplicas(c.appendReplicas(nil), ch.shard.Files(), key, segment.Range{MinT: math.MinInt64, MaxT: ch.shard.RetiredUntil()})
+	ch.shard.Fail(err)
+	for _, r := range ch.names.keepNamed(replicas) {
+		span = span.Hull(ch.shard.Span(StreamKey(key, r)))
 	}
 	return span
 }
 
-// rechoose ends an entry. It chooses again around the unchosen samples, and tells readers what that has changed.
-func (sh *Shard) rechoose() {
-	list := sh.unchosen
-	if len(list) == 0 && len(sh.kinWrites) == 0 {
+// EndEntry follows the writes of an entry. It chooses again around the unchosen samples, and tells readers what that has changed.
+func (ch *Chooser) EndEntry() {
+	list := ch.unchosen
+	if len(list) == 0 && len(ch.kinWrites) == 0 {
 		return
 	}
-	sh.unchosen = nil
-	sh.revision++
-	reviews := sh.relistKin()
+	ch.unchosen = nil
+	ch.revision++
+	reviews := ch.relistKin()
 	slices.SortFunc(list, func(a, b unchosen) int {
 		return cmp.Or(cmp.Compare(a.familySlot(), b.familySlot()), cmp.Compare(a.MinT, b.MinT))
 	})
-	for len(list) > 0 && sh.err == nil {
+	for len(list) > 0 && ch.shard.Err() == nil {
 		written := list[0].Range
 		n := 1
-		for n < len(list) && list[n].familySlot() == list[0].familySlot() && list[n].MinT <= widened(written, dedup.Reach).MaxT {
-			written = hull(written, list[n].Range)
+		for n < len(list) && list[n].familySlot() == list[0].familySlot() && list[n].MinT <= written.Widened(dedup.Reach).MaxT {
+			written = written.Hull(list[n].Range)
 			n++
 		}
-		sh.err = sh.rechooseFamily(joinWrites(list[:n]))
+		ch.shard.Fail(ch.rechooseFamily(joinWrites(list[:n])))
 		list = list[n:]
 	}
-	for i := 0; i < len(reviews) && sh.err == nil; i++ {
-		sh.err = sh.reviewKin(reviews[i])
+	for i := 0; i < len(reviews) && ch.shard.Err() == nil; i++ {
+		ch.shard.Fail(ch.reviewKin(reviews[i]))
 	}
-	sh.kinWork = 0
+	ch.kinWork = 0
 }
 
 // rechooseFamily chooses again around some writes, or leaves that to reads.
-func (sh *Shard) rechooseFamily(written familyWrites) error {
+func (ch *Chooser) rechooseFamily(written familyWrites) error {
 	c := written.list[0].choice
 	due := written
 	postponed := c.first().postpones(&due)
-	due.reachLead(sh.replicas.names)
-	f := sh.newFamily(true)
+	due.reachLead(ch.names)
+	f := ch.newFamily(true)
 	defer f.release()
 	if postponed {
-		if err := f.addLive(c, widened(due.Range, 2*dedup.Reach).MinT); err != nil {
+		if err := f.addLive(c, due.Range.Widened(2*dedup.Reach).MinT); err != nil {
 			return err
 		}
-		sh.forgetChoice(f, written)
-		return sh.err
+		ch.forgetChoice(f, written)
+		return ch.shard.Err()
 	}
 	affected, err := f.chooseAround(c, due.Range)
 	if isLeftToReads(err) {
-		sh.forgetChoice(f, written)
-		return sh.err
+		ch.forgetChoice(f, written)
+		return ch.shard.Err()
 	}
 	if err != nil {
 		return err
 	}
-	sh.replicas.work += f.work
+	ch.work += f.work
 	c.first().charge(due, f.work)
 	for i := range f.members {
 		if m := &f.members[i]; m.live() && f.ends[i] > m.life.MaxT { // a delayed marker
 			m.life.MaxT = f.ends[i]
-			sh.live.at(m.choice.slot).setNewest(f.ends[i])
+			ch.shard.SetNewest(m.choice.slot, f.ends[i])
 		}
 	}
-	sh.reviseTurns(f, c, written, affected)
+	ch.reviseTurns(f, c, written, affected)
 	return nil
 }
 
 // chooseAround makes f the family of a live series, and chooses wherever samples in a range can have a bearing. It returns those times.
-func (f *family) chooseAround(c *choice, in segment.Range) (affected segment.Range, _ error) {
-	around := widened(in, 2*dedup.Reach)
+func (f *family) chooseAround(c *Choice, in segment.Range) (affected segment.Range, _ error) {
+	around := in.Widened(2 * dedup.Reach)
 	if err := f.addLive(c, around.MinT); err != nil {
 		return affected, err
 	}
@@ -191,24 +187,24 @@ func (f *family) chooseAround(c *choice, in segment.Range) (affected segment.Ran
 }
 
 // reviseTurns takes in what f has chosen for the family of c, and tells readers what has changed.
-func (sh *Shard) reviseTurns(f *family, c *choice, written familyWrites, affected segment.Range) {
+func (ch *Chooser) reviseTurns(f *family, c *Choice, written familyWrites, affected segment.Range) {
 	for i := range f.members {
 		m := &f.members[i]
 		end := f.lastShown(i, affected)
 		if m.life.MaxT < affected.MinT && (!m.live() || m.choice.newest < affected.MinT) {
 			continue
 		}
-		turns := m.revise(affected, f.turnsOf(i), sh.floor)
+		turns := m.revise(affected, f.turnsOf(i), *ch.floor)
 		if !slices.Equal(turns, m.turns) {
-			sh.noteNewTurns(m)
+			ch.noteNewTurns(m)
 		}
 		changed := f.changes(i, turns, affected, written.to(m.choice))
 		if m.live() {
 			m.choice.turns = turns.Trim(maxTurns)
 			m.choice.findLead()
-			sh.tellChanges(m.choice, changed, end)
+			ch.tellChanges(m.choice, changed, end)
 		} else if changed.MinT <= changed.MaxT {
-			sh.tellRetired(m, sh.live.at(c.slot).metric, changed)
+			ch.tellRetired(m, c.slot, changed)
 		}
 	}
 	f.settle(affected)
@@ -218,10 +214,10 @@ func (sh *Shard) reviseTurns(f *family, c *choice, written familyWrites, affecte
 // Mostly that takes only a few dozen samples of each stream, so it begins with so many times a recent gap.
 func (f *family) loadAround(written segment.Range, gap int64) (affected segment.Range, _ error) {
 	const usualGaps, leastLookback = 4 * dedup.Settled, 120_000
-	affected = widened(written, dedup.Reach)
-	widest := widened(affected, dedup.Reach)
+	affected = written.Widened(dedup.Reach)
+	widest := affected.Widened(dedup.Reach)
 	for lookback := max(usualGaps*gap, leastLookback); ; lookback *= 2 {
-		from := max(widened(written, lookback).MinT, widest.MinT)
+		from := max(written.Widened(lookback).MinT, widest.MinT)
 		if err := f.loadFrom(from, widest); err != nil {
 			return affected, err
 		}
@@ -248,19 +244,19 @@ func (m *member) revise(in segment.Range, chosen turn.List, floor int64) turn.Li
 func (f *family) changes(i int, turns turn.List, affected segment.Range, writes []unchosen) segment.Range {
 	m := &f.members[i]
 	changed := segment.NoTimes()
-	old := f.sh.unexpired(m.turns, affected.MinT)
+	old := f.ch.Unexpired(m.turns, affected.MinT)
 	for now := range turns.Within(affected.MinT, affected.MaxT) {
 		for before := range old.Within(now.MinT, now.MaxT) {
 			if before.Replica != now.Replica {
-				changed = hull(changed, f.timesIn(i, before))
-				changed = hull(changed, f.timesIn(i, turn.Piece{MinT: before.MinT, MaxT: before.MaxT, Replica: now.Replica}))
+				changed = changed.Hull(f.timesIn(i, before))
+				changed = changed.Hull(f.timesIn(i, turn.Piece{MinT: before.MinT, MaxT: before.MaxT, Replica: now.Replica}))
 			}
 		}
 	}
 	for _, w := range writes {
 		for now := range turns.Within(w.MinT, w.MaxT) {
 			if now.Replica == w.replica {
-				changed = hull(changed, f.timesIn(i, now))
+				changed = changed.Hull(f.timesIn(i, now))
 			}
 		}
 	}
@@ -270,13 +266,13 @@ func (f *family) changes(i int, turns turn.List, affected segment.Range, writes 
 // shownEnd describes the end of what a series shows within a range.
 type shownEnd struct {
 	within         segment.Range
-	last, previous int64 // the times of the last two samples, or noSamples
+	last, previous int64 // the times of the last two samples, or segment.NoSamples
 }
 
 func (f *family) lastShown(i int, within segment.Range) shownEnd {
-	end := shownEnd{within, noSamples, noSamples}
+	end := shownEnd{within, segment.NoSamples, segment.NoSamples}
 	for _, run := range f.runs[i] {
-		times := timesWithin(f.streams[i][run.Stream].T[run.From:run.To], within.MinT-run.Delay, within.MaxT-run.Delay)
+		times := segment.TimesWithin(f.streams[i][run.Stream].T[run.From:run.To], within.MinT-run.Delay, within.MaxT-run.Delay)
 		for _, t := range times[max(len(times)-2, 0):] {
 			end.previous = end.last
 			end.last = t + run.Delay
@@ -287,33 +283,27 @@ func (f *family) lastShown(i int, within segment.Range) shownEnd {
 
 // tellChanges tells readers that a live series has changed within a range, which may be empty. Up to its newest time that
 // is a rewrite, and beyond it an append.
-func (sh *Shard) tellChanges(c *choice, changed segment.Range, end shownEnd) {
-	s := sh.live.at(c.slot)
+func (ch *Chooser) tellChanges(c *Choice, changed segment.Range, end shownEnd) {
+	s := ch.shard.At(c.slot)
 	if changed.MinT <= changed.MaxT {
-		sh.live.writes.Note(s.metric, c.slot, changed.MinT)
-		if changed.MinT <= c.newest || s.returned {
-			sh.noteRewrite(c.slot, changed.MinT)
-			sh.noteRewrite(c.slot, changed.MaxT)
-		}
+		ch.shard.TellChange(c.slot, changed, changed.MinT <= c.newest)
 	}
 	// A reader that has heard of the series' birth expects no append before its oldest sample, even if that is hidden.
-	if newest := max(end.last, min(s.oldest, s.newest)); newest > c.newest {
-		c.gap = gapBetween(max(c.newest, end.previous), newest)
+	if newest := max(end.last, min(s.Oldest, s.Newest)); newest > c.newest {
+		c.gap = segment.GapBetween(max(c.newest, end.previous), newest)
 		first := min(max(changed.MinT, c.newest+1), newest)
 		c.newest = newest
-		sh.tellAppend(s, c.slot, first)
+		ch.shard.TellAppend(c.slot, first)
 	}
 	if end.within.Overlaps(c.newest, c.newest) {
 		c.withdrawn = end.last != c.newest
 	}
 }
 
-// tellRetired tells readers that a retired bucket has changed, because of a write to another.
-func (sh *Shard) tellRetired(m *member, metric uint32, changed segment.Range) {
-	sh.replicas.outdate(m.key.Metric(), changed)
-	sh.live.writes.NoteRetired(metric, changed.MinT)
-	w := Rewrite{Series: ID{key: m.key}.With(m.lset), MinT: changed.MinT, MaxT: changed.MaxT}
-	sh.rewrites.Add(sh.live.metrics[metric].name, sh.history.Last.Index, w.Series.ID, w)
+// tellRetired tells readers that a retired series has changed, because of a write to the live one in the slot sibling.
+func (ch *Chooser) tellRetired(m *member, sibling uint32, changed segment.Range) {
+	ch.outdate(m.key.Metric(), changed)
+	ch.shard.TellRetired(m.key, m.lset, sibling, changed)
 }
 
 // settle marks the members that dedup.Lead covers. The choice is known within a range.
@@ -327,8 +317,8 @@ func (f *family) settle(known segment.Range) {
 	}
 	for i := range f.members {
 		m := &f.members[i]
-		times := timesWithin(f.streams[i][lead.Rank].T, lead.Since, math.MaxInt64)
-		if !m.live() || len(times) == 0 || m.choice.lead == noSlot || m.choice.withdrawn {
+		times := segment.TimesWithin(f.streams[i][lead.Rank].T, lead.Since, math.MaxInt64)
+		if !m.live() || len(times) == 0 || m.choice.lead == NoSlot || m.choice.withdrawn {
 			continue
 		}
 		m.choice.gap = int32(times[len(times)-1] - times[len(times)-2])

@@ -1,4 +1,4 @@
-package store
+package pairs
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ import (
 // kinList is the live series of one kin, descending by changedUntil. So a look at the newest scrape passes over those that merely go on.
 type kinList struct {
 	key  uint64
-	head *choice
+	head *Choice
 	// No later scrape has a stale marker or a beginning of any of the series, and none after handedUntil has both.
 	markedUntil, begunUntil, handedUntil int64
 }
@@ -26,7 +26,7 @@ type kinList struct {
 // kinship is a live series' place among its kin.
 type kinship struct {
 	list           *kinList // nil if the series has no kin
-	previous, next *choice
+	previous, next *Choice
 	changedUntil   int64 // it has no later dedup.Event
 	// events has all those in the range listed. Looking at them loads no sample.
 	events []dedup.Event
@@ -42,7 +42,7 @@ func kinKey(lset labels.Labels) uint64 {
 }
 
 // joinKin takes in a series that has become live. Of its samples up to newest, nothing is known.
-func (st *replicaState) joinKin(c *choice, key uint64, newest int64) {
+func (st *State) joinKin(c *Choice, key uint64, newest int64) {
 	if key == 0 {
 		return
 	}
@@ -50,14 +50,14 @@ func (st *replicaState) joinKin(c *choice, key uint64, newest int64) {
 		st.kin = map[uint64]*kinList{}
 	}
 	if st.kin[key] == nil {
-		st.kin[key] = &kinList{key: key, markedUntil: noSamples, begunUntil: noSamples, handedUntil: noSamples}
+		st.kin[key] = &kinList{key: key, markedUntil: segment.NoSamples, begunUntil: segment.NoSamples, handedUntil: segment.NoSamples}
 	}
 	c.kin = kinship{list: st.kin[key], changedUntil: newest}
 	c.kin.list.push(c)
 	st.doubtEvents(c, newest)
 }
 
-func (st *replicaState) leaveKin(c *choice) {
+func (st *State) leaveKin(c *Choice) {
 	l := c.kin.list
 	if l == nil {
 		return
@@ -70,7 +70,7 @@ func (st *replicaState) leaveKin(c *choice) {
 	c.kin = kinship{listed: segment.NoTimes()}
 }
 
-func (l *kinList) push(c *choice) {
+func (l *kinList) push(c *Choice) {
 	if l.head != nil {
 		c.kin.changedUntil = max(c.kin.changedUntil, l.head.kin.changedUntil)
 		l.head.kin.previous = c
@@ -80,7 +80,7 @@ func (l *kinList) push(c *choice) {
 	l.head = c
 }
 
-func (l *kinList) remove(c *choice) {
+func (l *kinList) remove(c *Choice) {
 	previous, next := c.kin.previous, c.kin.next
 	if next != nil {
 		next.kin.previous = previous
@@ -93,13 +93,13 @@ func (l *kinList) remove(c *choice) {
 }
 
 // noteChange says that a series may have new stale markers or beginnings in a range. Their scrapes lie within skew of it.
-func (l *kinList) noteChange(c *choice, in segment.Range, skew int64, marked, begun bool) {
+func (l *kinList) noteChange(c *Choice, in segment.Range, skew int64, marked, begun bool) {
 	if in.MaxT > c.kin.changedUntil {
 		l.remove(c)
 		c.kin.changedUntil = in.MaxT
 		l.push(c)
 	}
-	in = widened(in, skew)
+	in = in.Widened(skew)
 	if marked {
 		l.markedUntil = max(l.markedUntil, in.MaxT)
 	}
@@ -112,18 +112,18 @@ func (l *kinList) noteChange(c *choice, in segment.Range, skew int64, marked, be
 }
 
 // doubtEvents says that a live series with kin may have any events up to a time.
-func (st *replicaState) doubtEvents(c *choice, until int64) {
+func (st *State) doubtEvents(c *Choice, until int64) {
 	c.kin.list.noteChange(c, segment.Range{MinT: math.MinInt64, MaxT: until}, dedup.LongestSkew, true, true)
 	st.forgetEvents(c)
 }
 
-// mayHandOver reports whether a kin may have a handover from a time on. l is nil if none of it is live. The caller holds mu.
-func (sh *Shard) mayHandOver(l *kinList, from int64) bool {
-	return from <= sh.retiredUntil || sh.mayBeginAtFloor(from) || (l != nil && from <= l.handedUntil)
+// mayHandOver reports whether a kin may have a handover from a time on. l is nil if none of it is live. The caller holds the lock.
+func (ch *Chooser) mayHandOver(l *kinList, from int64) bool {
+	return from <= ch.shard.RetiredUntil() || ch.mayBeginAtFloor(from) || (l != nil && from <= l.handedUntil)
 }
 
 // mayBeginAtFloor reports whether a stream may have a beginning from a time on because its earlier samples have expired.
-func (sh *Shard) mayBeginAtFloor(from int64) bool { return from <= sh.floor+dedup.KinReach }
+func (ch *Chooser) mayBeginAtFloor(from int64) bool { return from <= *ch.floor+dedup.KinReach }
 
 // loadAlone makes f one series, and reads its streams in a range.
 func (f *family) loadAlone(m member, in segment.Range) error {
@@ -131,10 +131,10 @@ func (f *family) loadAlone(m member, in segment.Range) error {
 	return f.load(m, in)
 }
 
-// labelsOf needs mu to have been held since m was made.
-func (sh *Shard) labelsOf(m member) labels.Labels {
+// labelsOf needs the lock to have been held since m was made.
+func (ch *Chooser) labelsOf(m member) labels.Labels {
 	if m.live() {
-		return sh.live.labels(m.choice.slot)
+		return ch.shard.Labels(m.choice.slot)
 	}
 	return m.lset
 }
@@ -142,36 +142,36 @@ func (sh *Shard) labelsOf(m member) labels.Labels {
 // findKin returns the series with replicas that may have an event in a range.
 func (k kinSearch) findKin(in segment.Range) (kin []member, _ error) {
 	var (
-		sh       = k.sh
+		ch       = k.ch
 		ms       []*labels.Matcher
-		files    []*file
+		files    []File
 		outdated turn.List
 		source   segment.Key
 	)
 	k.inMemory(func() {
 		since := in.MinT
-		if sh.mayBeginAtFloor(since) {
+		if ch.mayBeginAtFloor(since) {
 			since = math.MinInt64
 		}
-		for c := cmp.Or(sh.replicas.kin[k.key], new(kinList)).head; c != nil && c.kin.changedUntil >= since; c = c.kin.next {
-			if m := sh.liveMember(c); m.life.Overlaps(in.MinT, in.MaxT) {
+		for c := cmp.Or(ch.kin[k.key], new(kinList)).head; c != nil && c.kin.changedUntil >= since; c = c.kin.next {
+			if m := ch.liveMember(c); m.life.Overlaps(in.MinT, in.MaxT) {
 				kin = append(kin, m)
 			}
 		}
-		if in.MinT > sh.retiredUntil {
+		if in.MinT > ch.shard.RetiredUntil() {
 			return
 		}
 		for _, name := range dedup.KinLabels() {
 			ms = append(ms, labels.MustNewMatcher(labels.MatchEqual, name, k.lset.Get(name)))
 		}
 		source = segment.KeyOf(k.lset)
-		files = sh.files
-		outdated = sh.replicas.outdated[source.Metric()]
-		sh.eachRetireeIn(ms, in.MinT, in.MaxT, func(r *retiree) {
-			if r.choice != nil {
-				kin = append(kin, sh.limboMember(r))
+		files = ch.shard.Files()
+		outdated = ch.outdated[source.Metric()]
+		for _, r := range ch.shard.SelectLimbo(ms, in) {
+			if r.Life.Overlaps(in.MinT, in.MaxT) {
+				kin = append(kin, ch.limboMember(r))
 			}
-		})
+		}
 	})
 	filed := map[segment.Key]member{}
 	for _, file := range files {
@@ -183,14 +183,14 @@ func (k kinSearch) findKin(in segment.Range) (kin []member, _ error) {
 			}
 		})
 		if err != nil {
-			return nil, file.wrap(err)
+			return nil, file.Wrap(err)
 		}
 	}
 	for _, m := range kin { // What is in memory has a series' later samples too.
 		delete(filed, m.key)
 	}
 	for _, m := range filed {
-		if !k.locked || sh.inMemory(m.key) == nil { // A listing's turns are out of date once its series has returned.
+		if !k.locked || !ch.shard.InMemory(m.key) { // A listing's turns are out of date once its series has returned.
 			kin = append(kin, m)
 		}
 	}

@@ -1,4 +1,4 @@
-package store
+package pairs
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 // kinWrite is a range in which the entry being applied has written a series that may be in a handover nearby.
 type kinWrite struct {
 	segment.Range
-	choice *choice
+	choice *Choice
 	late   bool // Some sample was no append, and so may have undone an event.
 }
 
@@ -26,45 +26,45 @@ type kinReview struct {
 }
 
 // noteKinSample follows each sample of a series with kin. own is its stream, unless it is known to be no dedup.Event.
-func (sh *Shard) noteKinSample(c *choice, own *stream, t int64, v float64, appended bool) {
-	w := kinWrite{Range: instant(t), choice: c}
+// The other arguments are those of Note.
+func (ch *Chooser) noteKinSample(c *Choice, own *stream, t int64, v float64, appended bool, gap int32, oldest int64) {
+	w := kinWrite{Range: segment.Instant(t), choice: c}
 	mayBeEvent := false
 	if own != nil {
-		s := sh.live.at(own.slot)
 		isMarker := value.IsStaleNaN(v)
-		goesOn := !own.mayHaveEnded && 0 < s.gap && s.gap <= dedup.KinReach
+		goesOn := !own.mayHaveEnded && 0 < gap && gap <= dedup.KinReach
 		if appended {
 			own.mayHaveEnded = isMarker
 		} else { // It decides whether the next sample is an event.
-			w.MaxT = min(widened(w.Range, dedup.KinReach).MaxT, s.newest)
+			w.MaxT = min(w.Range.Widened(dedup.KinReach).MaxT, ch.shard.At(own.slot).Newest)
 			w.late = true
 		}
 		mayBeEvent = w.late || isMarker || !goesOn
 		if mayBeEvent {
 			var skew int64
-			if w.late || (isMarker && s.gap <= 0) {
+			if w.late || (isMarker && gap <= 0) {
 				skew = dedup.LongestSkew
 			} else if isMarker {
-				skew = dedup.Skew(int64(s.gap))
+				skew = dedup.Skew(int64(gap))
 			}
 			c.kin.list.noteChange(c, w.Range, skew, isMarker || w.late, w.late || !isMarker)
 		}
 	}
-	near := widened(w.Range, dedup.KinReach)
-	near.MinT = max(near.MinT, sh.live.at(c.slot).oldest)
+	near := w.Range.Widened(dedup.KinReach)
+	near.MinT = max(near.MinT, oldest)
 	switch {
-	case !mayBeEvent && sh.listsEvents(c, near) && !slices.ContainsFunc(eventsWithin(c.kin.events, near), w.reaches):
+	case !mayBeEvent && ch.listsEvents(c, near) && !slices.ContainsFunc(eventsWithin(c.kin.events, near), w.reaches):
 		if n := len(c.kin.events); n > 0 && c.kin.events[n-1].T < near.MinT { // They are seldom needed again.
-			sh.replicas.listEvents(c, nil, segment.Range{MinT: near.MinT, MaxT: c.kin.listed.MaxT})
+			ch.listEvents(c, nil, segment.Range{MinT: near.MinT, MaxT: c.kin.listed.MaxT})
 		}
-	case !sh.mayHandOver(c.kin.list, widened(near, dedup.LongestSkew).MinT):
-		sh.replicas.forgetEvents(c)
+	case !ch.mayHandOver(c.kin.list, near.Widened(dedup.LongestSkew).MinT):
+		ch.forgetEvents(c)
 	default:
-		sh.kinWrites = appendKinWrite(sh.kinWrites, w)
+		ch.kinWrites = appendKinWrite(ch.kinWrites, w)
 	}
 }
 
-func (w kinWrite) reaches(e dedup.Event) bool { return widened(w.Range, e.Reach()).Overlaps(e.T, e.T) }
+func (w kinWrite) reaches(e dedup.Event) bool { return w.Range.Widened(e.Reach()).Overlaps(e.T, e.T) }
 
 // appendKinWrite joins w to the last of the list, if that is of the same series.
 func appendKinWrite(list []kinWrite, w kinWrite) []kinWrite {
@@ -72,15 +72,15 @@ func appendKinWrite(list []kinWrite, w kinWrite) []kinWrite {
 		return append(list, w)
 	}
 	last := &list[len(list)-1]
-	last.Range = hull(last.Range, w.Range)
+	last.Range = last.Range.Hull(w.Range)
 	last.late = last.late || w.late
 	return list
 }
 
 // relistKin precedes an entry's choices. It brings up to date the events of the series that were written.
-func (sh *Shard) relistKin() (reviews []kinReview) {
-	list := sh.kinWrites
-	sh.kinWrites = nil
+func (ch *Chooser) relistKin() (reviews []kinReview) {
+	list := ch.kinWrites
+	ch.kinWrites = nil
 	slices.SortFunc(list, func(a, b kinWrite) int {
 		return cmp.Or(cmp.Compare(a.choice.kin.list.key, b.choice.kin.list.key), cmp.Compare(a.choice.slot, b.choice.slot))
 	})
@@ -89,7 +89,7 @@ func (sh *Shard) relistKin() (reviews []kinReview) {
 		joined = appendKinWrite(joined, w)
 	}
 	for _, w := range joined {
-		changed, news := sh.relistWritten(w)
+		changed, news := ch.relistWritten(w)
 		if changed.MinT > changed.MaxT {
 			continue
 		}
@@ -99,80 +99,80 @@ func (sh *Shard) relistKin() (reviews []kinReview) {
 		r := &reviews[len(reviews)-1]
 		w.Range = changed
 		r.writes = append(r.writes, w)
-		r.news = hull(r.news, news)
+		r.news = r.news.Hull(news)
 		r.late = r.late || w.late
 	}
 	for _, r := range reviews {
 		if r.news.MinT <= r.news.MaxT {
-			sh.handovers.forget(r.writes[0].choice.kin.list.key, r.news)
+			ch.handovers.forget(r.writes[0].choice.kin.list.key, r.news)
 		}
 	}
 	return reviews
 }
 
 // relistWritten returns the times of the events that a write may have changed, and of those among them that are news to the kin.
-func (sh *Shard) relistWritten(w kinWrite) (changed, news segment.Range) {
+func (ch *Chooser) relistWritten(w kinWrite) (changed, news segment.Range) {
 	c := w.choice
-	m := sh.liveMember(c)
-	near := widened(w.Range, dedup.KinReach)
+	m := ch.liveMember(c)
+	near := w.Range.Widened(dedup.KinReach)
 	near.MinT = max(near.MinT, m.life.MinT)
-	old, wasListed := c.kin.events, sh.listsEvents(c, near)
-	holding := slices.DeleteFunc(slices.Clone(old), func(e dedup.Event) bool { return w.reaches(e) || sh.mayBeginAtFloor(e.T) })
+	old, wasListed := c.kin.events, ch.listsEvents(c, near)
+	holding := slices.DeleteFunc(slices.Clone(old), func(e dedup.Event) bool { return w.reaches(e) || ch.mayBeginAtFloor(e.T) })
 
-	search := sh.searchKin(true, c.kin.list.key, sh.labelsOf(m))
+	search := ch.searchKin(true, c.kin.list.key, ch.labelsOf(m))
 	defer search.release()
 	news, err := search.relist(m, near, holding)
-	sh.replicas.work += search.work
+	ch.work += search.work
 	if err != nil {
 		if !isLeftToReads(err) {
-			sh.err = err
+			ch.shard.Fail(err)
 		}
-		sh.replicas.forgetEvents(c)
+		ch.forgetEvents(c)
 		return near, near
 	}
 	changed = segment.NoTimes()
 	for _, e := range slices.Concat(old, c.kin.events) {
 		if w.reaches(e) {
-			changed = hull(changed, instant(e.T))
+			changed = changed.Hull(segment.Instant(e.T))
 		}
 	}
 	if wasListed {
 		return changed, segment.Range{MinT: max(news.MinT, changed.MinT), MaxT: min(news.MaxT, changed.MaxT)}
 	}
 	if w.late {
-		changed = hull(changed, w.Range)
+		changed = changed.Hull(w.Range)
 	}
 	return changed, changed
 }
 
 // reviewKin follows an entry's choices. It chooses again for the series whose turns no longer show the right stale markers.
-func (sh *Shard) reviewKin(r kinReview) error {
+func (ch *Chooser) reviewKin(r kinReview) error {
 	first := r.writes[0].choice
-	search := sh.searchKin(true, first.kin.list.key, sh.live.labels(first.slot))
+	search := ch.searchKin(true, first.kin.list.key, ch.shard.Labels(first.slot))
 	defer search.release()
 	review := func(m member, events segment.Range) error {
-		wrong, err := search.wrongTurns(m, widened(events, dedup.HandoverReach+dedup.LongestDelay), r.late)
+		wrong, err := search.wrongTurns(m, events.Widened(dedup.HandoverReach+dedup.LongestDelay), r.late)
 		if err != nil || wrong.MinT > wrong.MaxT {
 			return err
 		}
-		return sh.correctTurns(m, sh.live.at(first.slot).metric, wrong)
+		return ch.correctTurns(m, first.slot, wrong)
 	}
 	for _, w := range r.writes {
-		if hull(r.news, w.Range) == r.news {
+		if r.news.Hull(w.Range) == r.news {
 			continue
 		}
-		if err := review(sh.liveMember(w.choice), w.Range); err != nil {
+		if err := review(ch.liveMember(w.choice), w.Range); err != nil {
 			return err
 		}
 	}
 	if r.news.MinT > r.news.MaxT {
 		return nil
 	}
-	kin, err := search.findKin(widened(r.news, dedup.HandoverReach))
+	kin, err := search.findKin(r.news.Widened(dedup.HandoverReach))
 	for i := 0; i < len(kin) && err == nil; i++ {
 		m := kin[i]
 		if m.live() { // Its turns may have changed with another bucket's.
-			m = sh.liveMember(m.choice)
+			m = ch.liveMember(m.choice)
 		}
 		err = review(m, r.news)
 	}
@@ -182,7 +182,7 @@ func (sh *Shard) reviewKin(r kinReview) error {
 // wrongTurns returns the part of a range in which a series' turns may not show its markers. Unless a late sample may have undone
 // a handover, a series that is in none has nothing wrong.
 func (k kinSearch) wrongTurns(m member, in segment.Range, late bool) (segment.Range, error) {
-	in = segment.Range{MinT: max(in.MinT, m.life.MinT), MaxT: min(in.MaxT, withDelayedEnd(m.life).MaxT)}
+	in = segment.Range{MinT: max(in.MinT, m.life.MinT), MaxT: min(in.MaxT, WithDelayedEnd(m.life).MaxT)}
 	wrong := segment.NoTimes()
 	markers, moves, err := k.markersOf(m, in)
 	if isLeftToReads(err) {
@@ -191,16 +191,16 @@ func (k kinSearch) wrongTurns(m member, in segment.Range, late bool) (segment.Ra
 	if !moves && !late {
 		return wrong, err
 	}
-	turns := k.sh.unexpired(m.turns, in.MinT)
+	turns := k.ch.Unexpired(m.turns, in.MinT)
 	for _, marker := range markers {
 		if !showsAsFated(turns.At(marker.T), marker) {
-			wrong = hull(wrong, instant(marker.T))
+			wrong = wrong.Hull(segment.Instant(marker.T))
 		}
 	}
 	for p := range turns.Within(in.MinT, min(in.MaxT, m.shownUntil())) {
 		isKnown := p.MinT == p.MaxT && slices.ContainsFunc(markers, func(marker dedup.Marker) bool { return marker.T == p.MinT })
 		if p.Replica == turn.Unknown || (p.Replica == turn.Ended && !isKnown) {
-			wrong = hull(wrong, segment.Range{MinT: p.MinT, MaxT: p.MaxT})
+			wrong = wrong.Hull(segment.Range{MinT: p.MinT, MaxT: p.MaxT})
 		}
 	}
 	return wrong, nil
@@ -217,16 +217,16 @@ func showsAsFated(has turn.Replica, m dedup.Marker) bool {
 	return has == turn.Ended
 }
 
-// correctTurns chooses again for a series in a range, or leaves that to reads.
-func (sh *Shard) correctTurns(m member, metric uint32, wrong segment.Range) error {
-	if m.live() && m.choice.first().debt == nil && sh.kinWork <= extraWorkPerEntry {
-		f := sh.newFamily(true)
+// correctTurns chooses again for a series in a range, or leaves that to reads. sibling is as in Shard.TellRetired.
+func (ch *Chooser) correctTurns(m member, sibling uint32, wrong segment.Range) error {
+	if m.live() && m.choice.first().debt == nil && ch.kinWork <= extraWorkPerEntry {
+		f := ch.newFamily(true)
 		defer f.release()
 		m.choice.unsettleNear(wrong.MaxT)
 		affected, err := f.chooseAround(m.choice, wrong)
-		sh.kinWork += f.work
+		ch.kinWork += f.work
 		if err == nil {
-			sh.reviseTurns(f, m.choice, familyWrites{}, affected)
+			ch.reviseTurns(f, m.choice, familyWrites{}, affected)
 		}
 		if !isLeftToReads(err) {
 			return err
@@ -236,34 +236,34 @@ func (sh *Shard) correctTurns(m member, metric uint32, wrong segment.Range) erro
 		m.choice.unsettleNear(wrong.MaxT)
 	}
 	m.life.MaxT = max(m.life.MaxT, wrong.MaxT)
-	sh.leaveToReads(&m, metric, wrong)
+	ch.leaveToReads(&m, sibling, wrong)
 	return nil
 }
 
 // forgetKin drops the turns that a deletion from a time on may have changed in the live kin of some sources' series.
-func (sh *Shard) forgetKin(sources map[uint64]bool, from int64, zones []segment.Range) {
-	from = widened(instant(from), dedup.KinReach+dedup.HandoverReach).MinT
-	for slot, c := range sh.replicas.choices {
+func (ch *Chooser) forgetKin(sources map[uint64]bool, from int64, zones []segment.Range) {
+	from = segment.Instant(from).Widened(dedup.KinReach + dedup.HandoverReach).MinT
+	for slot, c := range ch.choices {
 		hasKin := c != nil && c.slot == uint32(slot) && c.kin.list != nil
-		if !hasKin || !sources[sh.live.at(c.slot).key.Source()] {
+		if !hasKin || !sources[ch.shard.At(c.slot).Key.Source()] {
 			continue
 		}
-		if c.kin.changedUntil >= from || sh.mayBeginAtFloor(from) {
-			sh.forgetTurns(c, zones)
-			sh.reachMovedMarkers(c)
+		if c.kin.changedUntil >= from || ch.mayBeginAtFloor(from) {
+			ch.forgetTurns(c, zones)
+			ch.reachMovedMarkers(ch.shard, c)
 		}
 	}
 }
 
 // mayMoveMarkers reports whether other series can have one of this one's stale markers put off.
-func (c *choice) mayMoveMarkers() bool { return c.kin.list != nil || c.histogram != nil }
+func (c *Choice) mayMoveMarkers() bool { return c.kin.list != nil || c.histogram != nil }
 
 // reachMovedMarkers lets the reads of a live series go as far as its turns may show a marker that has been put off. It tells no reader.
-func (st *state) reachMovedMarkers(c *choice) {
-	isSent := func(s stream) bool { return dedup.RoleOf(st.replicas.names[s.replica].name) == dedup.Sent }
-	newest := st.live.at(c.slot).newest
+func (st *State) reachMovedMarkers(live Live, c *Choice) {
+	isSent := func(s stream) bool { return dedup.RoleOf(st.names[s.replica].name) == dedup.Sent }
+	newest := live.At(c.slot).Newest
 	hasEvents := len(c.streams) == 0 || slices.ContainsFunc(c.streams, isSent)
-	if !c.mayMoveMarkers() || newest == noSamples || !hasEvents {
+	if !c.mayMoveMarkers() || newest == segment.NoSamples || !hasEvents {
 		return
 	}
 	lastEvent := newest
