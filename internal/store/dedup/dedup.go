@@ -7,7 +7,7 @@
 //     on both sides of it, and is not believed while those may be on their way (failure.go). Part of a histogram is refuted by
 //     the whole (histogram.go).
 //   - A sample yields to a stream that has missed no scrape there, or beside which it would count a scrape twice or
-//     make a counter fall (yield.go). A gap that the stream's jitter explains is no missed scrape (pace.go).
+//     make a counter fall (yield.go, order.go). A gap that the stream's jitter explains is no missed scrape (pace.go).
 //
 // The stale markers that Tidemark guesses have streams of their own, and are added last (guess.go). So are a backfill's results (filled.go).
 //
@@ -37,7 +37,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 17
+	Version = 18
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 

@@ -18,21 +18,23 @@ func TestAResetCountsOnceWhenTheStandbysClockIsAhead(t *testing.T) {
 		}
 		return at - 600
 	}
-	for ahead := 0.0; ahead <= 10; ahead++ {
-		var a, b []point
-		for at := 15.0; at <= 1200; at += 15 {
-			if at != 615 {
-				a = append(a, point{at, read(at)})
+	for _, every := range []float64{2, 15, 60, 300} {
+		for ahead := 0.0; ahead <= max(every, 10); ahead++ {
+			var a, b []point
+			for at := 600 - 40*every; at <= 600+40*every; at += every {
+				if at != 600+every {
+					a = append(a, point{at, read(at)})
+				}
+				b = append(b, point{at - 1 + ahead, read(at - 1)})
 			}
-			b = append(b, point{at - 1 + ahead, read(at - 1)})
-		}
-		shown, resets := shownOf(false, a, b), 0
-		for i := 1; i < len(shown); i++ {
-			if shown[i].v < shown[i-1].v {
-				resets++
+			shown, resets := shownOf(false, a, b), 0
+			for i := 1; i < len(shown); i++ {
+				if shown[i].v < shown[i-1].v {
+					resets++
+				}
 			}
+			require.Equal(t, 1, resets, "every %g s, %g s ahead", every, ahead)
 		}
-		require.Equal(t, 1, resets, "%g s ahead", ahead)
 	}
 }
 

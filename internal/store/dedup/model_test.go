@@ -105,9 +105,8 @@ func (w *world) checkRises(shown []sent) error {
 	shown = withoutMarkers(shown)
 	for i := 1; i < len(shown); i++ {
 		a, b := shown[i-1], shown[i]
-		// For some scrapes after a reset, a counter cannot be told from a gauge.
-		justReset := b.read >= w.reset && a.read-(beatGaps+1)*w.near(a.t) <= w.reset
-		if b.series > 0 && b.v < a.v && !justReset {
+		isReset := a.read < w.reset && w.reset <= b.read
+		if b.series > 0 && b.v < a.v && !isReset {
 			return fmt.Errorf("false reset: from %v to %v", a, b)
 		}
 	}

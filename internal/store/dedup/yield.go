@@ -3,8 +3,6 @@ package dedup
 import "slices"
 
 const (
-	// clockSkew is how far timestamps may misstate the order of two replicas' scrapes, unless the interval is longer.
-	clockSkew = 10_000
 	// longestInterval in common use is Prometheus' lookback. A lone sample is taken to have it.
 	longestInterval = 300_000
 	// mostHidden bounds the search for a neighbour that is shown. At an interval of a second, that still covers clockSkew.
@@ -239,11 +237,11 @@ func (x *candidate) clashes(rank, i int) bool {
 	if isTooNear && !x.fitsBestHalfway(rank, i) {
 		return true
 	}
-	if max(ahead, -ahead) > max(x.interval, clockSkew) {
+	if max(ahead, -ahead) > x.skew() {
 		return false
 	}
 	for _, sibling := range x.chooser.family {
-		if fallsFalsely(&sibling[x.rank], x.t, &sibling[rank], better.T[i], x.window) {
+		if x.fallsFalsely(&sibling[x.rank], &sibling[rank], better.T[i]) {
 			return true
 		}
 	}
@@ -273,41 +271,4 @@ func (x *candidate) fitsBestHalfway(rank, i int) bool {
 		return false
 	}
 	return room > otherRoom || (room == otherRoom && step > 0)
-}
-
-// fallsFalsely reports whether the later of two replicas' samples is the lower, although own has only risen until then.
-// Such samples were read in the opposite order of their timestamps, and rate would take them for a counter's reset.
-func fallsFalsely(own *track, ownTime int64, other *track, otherTime int64, window span) bool {
-	i, ownFound := slices.BinarySearch(own.T, ownTime)
-	j, otherFound := slices.BinarySearch(other.T, otherTime)
-	if !ownFound || !otherFound {
-		return false
-	}
-	if own.kinds[i] != success || other.kinds[j] != success {
-		return false
-	}
-	earlier, later := own.V[i], other.V[j]
-	if otherTime < ownTime {
-		earlier, later = later, earlier
-	}
-	last := own.after(max(ownTime, otherTime) - 1)
-	for k := i - beatGaps; k < last; k++ {
-		if own.has(k, window) && own.has(k+1, window) && own.V[k+1] < own.V[k] {
-			return false
-		}
-	}
-	return later < earlier || precedesReset(own, i, other, j, window)
-}
-
-// precedesReset reports whether own's sample i was read before a reset that the other's sample j, with an earlier timestamp,
-// shows already. rate would count that reset twice.
-func precedesReset(own *track, i int, other *track, j int, window span) bool {
-	if ahead := own.T[i] - other.T[j]; ahead <= 0 || ahead > clockSkew {
-		return false
-	}
-	if !other.is(j-1, success, window) || !own.is(i+1, success, window) {
-		return false
-	}
-	old := other.V[j-1]
-	return other.V[j] <= own.V[i+1] && own.V[i+1] < old && old <= own.V[i]
 }
