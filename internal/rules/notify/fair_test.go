@@ -106,7 +106,7 @@ func TestFlappingAlertsHoldUpNoOtherTenant(t *testing.T) {
 }
 
 func TestAlertsThatAreRefusedHoldUpNoOthers(t *testing.T) {
-	for _, refusal := range []int{http.StatusRequestEntityTooLarge, http.StatusForbidden, http.StatusBadGateway} {
+	for _, refusal := range []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusForbidden, http.StatusBadGateway} {
 		bubble.Test(t, func(t *testing.T) {
 			began := time.Now()
 			proxy := func(body string) int {
@@ -124,3 +124,18 @@ func TestAlertsThatAreRefusedHoldUpNoOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAlertIsSentAsSoonAsAProxyStopsRefusingIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		mendedAt := time.Now().Add(5 * time.Second)
+		proxy := func(string) int {
+			if time.Now().Before(mendedAt) {
+				return http.StatusBadRequest
+			}
+			return http.StatusOK
+		}
+		came := receive(t, proxy, func() []Batch { return []Batch{batchOf("", "page", 1, "")} })
+		requireOnTime(t, mendedAt, came["page0"], 2*time.Second)
+	})
+}
+

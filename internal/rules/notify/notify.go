@@ -165,7 +165,7 @@ func (n *Notifier) serve(ctx context.Context, t *target) {
 // probe sends an empty request after a failure, and reports whether the Alertmanager takes it. If it takes the first such
 // request, the fault lay with the alerts.
 func (n *Notifier) probe(ctx context.Context, t *target) bool {
-	reachable := isTaken(n.send(ctx, t, request{}))
+	reachable := n.send(ctx, t, request{}).taken
 	t.unreachable.Store(!reachable)
 	if !reachable {
 		t.suspect = &request{}
@@ -184,27 +184,36 @@ func (n *Notifier) deliver(ctx context.Context, t *target, due []dueAlert, until
 		if len(r.alerts) == 0 {
 			break
 		}
-		status := n.send(ctx, t, r)
+		got := n.send(ctx, t, r)
 		switch {
-		case isTaken(status):
+		case got.taken:
 			r.confirm(time.Now())
-		case status == http.StatusRequestEntityTooLarge:
+		case got.status == http.StatusRequestEntityTooLarge:
 			r.blame(time.Now())
 		default:
 			t.suspect = &r
-			t.unreachable.Store(status == 0)
+			t.unreachable.Store(got.status == 0)
 			return false
 		}
 	}
 	return true
 }
 
-// isTaken is true of a 400 too. Alertmanager has then taken the valid alerts, and will never take the others.
-func isTaken(status int) bool { return status/100 == 2 || status == http.StatusBadRequest }
+// reply is the outcome of a request.
+type reply struct {
+	status int // 0 if none came
+	taken  bool
+}
 
-// send returns the status of the reply, or 0 if there is none.
-func (n *Notifier) send(ctx context.Context, t *target, r request) int {
-	status, err := n.post(ctx, t.url, r.body())
+// isPartlyTaken reports whether a reply is Alertmanager's own list of invalid alerts, which is one JSON string. It has then taken
+// the valid alerts, and will never take the others. Any other 400, such as a proxy's page, means that no alert has arrived.
+func isPartlyTaken(resp *http.Response, body []byte) bool {
+	isJSON := strings.HasPrefix(resp.Header.Get("Content-Type"), "application/json")
+	return resp.StatusCode == http.StatusBadRequest && isJSON && bytes.HasPrefix(body, []byte(`"`))
+}
+
+func (n *Notifier) send(ctx context.Context, t *target, r request) reply {
+	got, err := n.post(ctx, t.url, r.body())
 	if err == nil {
 		t.sent.Add(float64(len(r.alerts)))
 		t.failing = t.failing && len(r.alerts) == 0
@@ -215,25 +224,25 @@ func (n *Notifier) send(ctx context.Context, t *target, r request) int {
 		}
 		t.failing = true
 	}
-	return status
+	return got
 }
 
-func (n *Notifier) post(ctx context.Context, to *url.URL, body string) (status int, _ error) {
+func (n *Notifier) post(ctx context.Context, to *url.URL, body string) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, to.String(), strings.NewReader(body))
 	if err != nil {
-		return 0, err
+		return reply{}, err
 	}
 	req.Header.Set("Content-Type", "application/json")
 	resp, err := n.cfg.Client.Do(req)
 	if err != nil {
-		return 0, err
+		return reply{}, err
 	}
 	defer resp.Body.Close()
-	text, _ := io.ReadAll(io.LimitReader(resp.Body, 1024)) // The status says enough.
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 1024)) // Its start says enough.
 	if resp.StatusCode/100 != 2 {
-		return resp.StatusCode, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
+		return reply{resp.StatusCode, isPartlyTaken(resp, text)}, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
 	}
-	return resp.StatusCode, nil
+	return reply{resp.StatusCode, true}, nil
 }

@@ -1,9 +1,11 @@
 package notify
 
 import (
+	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -30,6 +32,9 @@ func (a *alertmanagers) RoundTrip(r *http.Request) (*http.Response, error) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	case r.URL.Host == "rejects":
+		body := io.NopCloser(strings.NewReader(`"invalid label set: invalid name \"\""`))
+		return &http.Response{StatusCode: http.StatusBadRequest, Header: http.Header{"Content-Type": {"application/json"}}, Body: body}, nil
+	case r.URL.Host == "proxy":
 		status = http.StatusBadRequest
 	case password == "secret" && r.URL.Path == "/prefix/api/v2/alerts":
 		status = http.StatusOK
@@ -44,17 +49,17 @@ func TestEachAlertmanagerIsServedByItself(t *testing.T) {
 		cfg.Batches = func() []Batch {
 			return []Batch{{Digests: []uint64{1}, Alert: func(int) (Alert, bool) { return Alert{}, true }}}
 		}
-		for _, text := range []string{"http://hangs", "http://rejects", "http://fails", "http://user:secret@works/prefix"} {
+		for _, text := range []string{"http://hangs", "http://rejects", "http://fails", "http://proxy", "http://user:secret@works/prefix"} {
 			u, err := url.Parse(text)
 			require.NoError(t, err)
 			cfg.URLs = append(cfg.URLs, u)
 		}
 		n := New(cfg)
-		require.Equal(t, "http://works/prefix/api/v2/alerts", n.URLs()[3])
+		require.Equal(t, "http://works/prefix/api/v2/alerts", n.URLs()[4])
 		go n.Run(t.Context())
 		time.Sleep(40500 * time.Millisecond)
 		far.mu.Lock()
 		defer far.mu.Unlock()
-		require.Equal(t, map[string]int{"works": 2, "rejects": 2, "hangs": 4, "fails": 41}, far.requests)
+		require.Equal(t, map[string]int{"works": 2, "rejects": 2, "hangs": 4, "fails": 41, "proxy": 41}, far.requests)
 	})
 }
