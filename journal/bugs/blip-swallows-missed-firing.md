@@ -1,4 +1,4 @@
-# A brief firing stands for a long one that was missed (open)
+# A brief firing stands for a long one that was missed
 
 **Found by** the model that tested clients. A sender's gateway was down from 0 to 44 s, and its alert held from 3 to 39 s and from 42 to 47 s. With Alertmanager's default `group_wait`, nothing paged. 0.4.0 does the same.
 
@@ -6,6 +6,6 @@
 
 **An attempt failed.** It counted the other only if it had lasted nearly as long. The finder's script still showed the bug, probably since the other still fires when that is decided. And firings that had been held back were then sent twice.
 
-**Left to try.** Let a firing that takes a missed one's place be announced for at least as long as that lasted.
+**Fix.** A missed firing is left out only if it overlaps one that was sent. If the alert fires again meanwhile, the missed one keeps its length, up to a minute, where it used to get 3 s.
 
-**Test.** `TestKnownABriefFiringStandsForALongOneThatWasMissed`.
+**Test.** `TestABriefFiringDoesNotStandForALongOneThatWasMissed`.

@@ -1,13 +1,10 @@
 package ruler
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 const highForLong = `{alert: High, expr: errors > 0, for: 80s}`
@@ -141,7 +138,7 @@ func TestAPendingAlertWaitsForAHoleBehindItsNewestSamples(t *testing.T) {
 	}
 }
 
-func TestKnownABriefFiringStandsForALongOneThatWasMissed(t *testing.T) {
+func TestABriefFiringDoesNotStandForALongOneThatWasMissed(t *testing.T) {
 	scenario(t, `{alert: High, expr: errors > 1}`, func(t *testing.T, g *gateway) {
 		const s = time.Second
 		g = g.restartWhilePending("b")
@@ -159,11 +156,6 @@ func TestKnownABriefFiringStandsForALongOneThatWasMissed(t *testing.T) {
 				longest, since = max(longest, n.at.Sub(since)), time.Time{}
 			}
 		}
-		require.NotZero(t, longest)
-		var swallowed error
-		if longest < 30*s {
-			swallowed = fmt.Errorf("a firing of 40 s was sent for only %v", longest)
-		}
-		knownbug.Open(t, "blip-swallows-missed-firing", swallowed)
+		require.GreaterOrEqual(t, longest, 30*s, "it fired for 40 s")
 	})
 }
