@@ -47,6 +47,27 @@ func TestABadFileChangesNothing(t *testing.T) {
 	require.Equal(t, before, c.Get(config).Body)
 }
 
+func TestAnotherTeamsFileOfTheSameNameReplacesNothing(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	ours, theirs := rig.File(t, "prometheusrule.yaml", manifest), rig.File(t, "prometheusrule.yaml", oneRecord)
+	require.Contains(t, c.Run("rules", "load", "--replace", ours, theirs).Err, "rename one")
+	run(c.Client, "rules", "load", ours)
+	run(c.Client, "rules", "load", ours)
+	before := c.Get(config).Body
+
+	out := c.Run("rules", "load", rig.File(t, "good.yml", oneRecord), theirs)
+	require.Equal(t, 2, out.Code)
+	require.Contains(t, out.Err, `such as "a/b"; rename the file, or give --replace`)
+	require.Equal(t, http.StatusBadRequest, c.Send(http.MethodPut, config+"/prometheusrule?replace=false", oneRecord).Code)
+	require.Equal(t, before, c.Get(config).Body)
+
+	run(c.Client, "rules", "load", "--replace", theirs)
+	require.Contains(t, c.Get(config).Body, "record: one")
+	require.Equal(t, http.StatusAccepted, c.Send(http.MethodPut, config+"/prometheusrule", manifest).Code)
+	require.Equal(t, before, c.Get(config).Body)
+}
+
 func TestGroupsAreEditedAsInCortex(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{Gateways: 2})
@@ -91,7 +112,9 @@ func TestAnEmptyFileHasNoRules(t *testing.T) {
 		load(c.Client, "docks", oneRecord)
 		require.Equal(t, http.StatusBadRequest, c.Send(http.MethodPut, config+"/docks", "").Code)
 		require.Equal(t, http.StatusOK, c.Get(config+"/docks").Code)
-		load(c.Client, "docks", empty)
+		file := rig.File(t, "docks.yml", empty)
+		require.Contains(t, c.Run("rules", "load", file).Err, "--replace")
+		run(c.Client, "rules", "load", "--replace", file)
 		require.YAMLEq(t, "{}", c.Get(config).Body)
 	}
 }

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,6 +76,35 @@ func TestABackfillDoesNotDoubleWhatPrometheusHasRecorded(t *testing.T) {
 	run(c, "rules", "backfill", "moved", "--range", "3h")
 	total := c.Ask(rig.Query{Expr: "sum_over_time(one[2h])", End: surge + 30*minute}).Matrix
 	require.EqualValues(t, 120, total[0].Floats[0].F)
+}
+
+func TestARuleThatMovesHereIsRefusedUntilItHasItsHistorysLabels(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{}).Client
+	end := rig.Now(minute) - minute
+	for _, series := range []string{`one{cluster="prod"}`, `two{cluster="prod"}`, `kept{cluster="prod"}`, `raw{cluster="prod"}`} {
+		c.Write(rig.Series(series, end-hour, end, minute, func(int) float64 { return 100 }))
+	}
+	const sources = `groups: [{name: g, interval: 1s, labels: {%s}, rules: [{record: one, expr: sum(raw)}, {record: two, expr: one * 1}]},
+  {name: h, interval: 1s, rules: [{record: kept, expr: raw * 1}]}]`
+	unlabelled, labelled := rig.File(t, "moved.yml", fmt.Sprintf(sources, "")), rig.File(t, "moved.yml", fmt.Sprintf(sources, "cluster: prod"))
+	reader := func(expr string) string {
+		return rig.File(t, "readers.yml", fmt.Sprintf(`groups: [{name: g, rules: [{alert: High, expr: '%s > 150'}]}]`, expr))
+	}
+	for _, doubled := range []string{"sum(avg_over_time(one[1h]))", "sum(avg_over_time(two[1h]))", "sum(avg_over_time(one[1h:1m]))"} {
+		out := c.Run("rules", "load", unlabelled, reader(doubled))
+		require.Equal(t, 2, out.Code, doubled)
+		require.Contains(t, out.Err, `further labels {cluster="prod"}`)
+	}
+	require.YAMLEq(t, "{}", c.Get(config).Body)
+
+	run(c, "rules", "load", labelled, reader("sum(avg_over_time(two[1h])) + sum(avg_over_time(kept[1h]))"))
+	awaitSample(c, "two")
+	require.Equal(t, []float64{100}, c.Ask(rig.Query{Expr: "sum(avg_over_time(two[1h]))"}).Values())
+
+	require.Contains(t, c.Run("rules", "load", unlabelled).Err, "--ignore-history")
+	run(c, "rules", "load", "--ignore-history", unlabelled)
+	run(c, "rules", "load", unlabelled)
 }
 
 func TestABackfillClosesTheHolesOfLateSamples(t *testing.T) {

@@ -37,7 +37,7 @@ func TestEditsAndAlertsFollowARedirect(t *testing.T) {
 	proxied.URL = movedTo(t, c.URL)
 
 	load(c.Client, "docks", oneRecord)
-	load(proxied, "docks", manifest)
+	run(proxied, "rules", "load", "--replace", rig.File(t, "docks.yml", manifest))
 	require.Contains(t, c.Get(config).Body, "Always")
 	rig.Until(t, "the alert has come", alerted.Load)
 	run(proxied, "rules", "delete", "docks")

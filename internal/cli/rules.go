@@ -33,11 +33,13 @@ type ruleFile struct {
 	Namespace string `json:"namespace"`
 	Groups    int    `json:"groups"`
 	Rules     int    `json:"rules"`
+	path      string
 	content   string
+	specs     []ruleset.GroupSpec
 }
 
 func readRuleFile(path string) (ruleFile, error) {
-	f := ruleFile{Namespace: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))}
+	f := ruleFile{Namespace: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), path: path}
 	file, err := os.Open(path)
 	if err != nil {
 		return f, fault.Invalid("%w", err)
@@ -52,6 +54,7 @@ func readRuleFile(path string) (ruleFile, error) {
 		return f, fmt.Errorf("%s: %w", path, err)
 	}
 	f.content = cmp.Or(string(content), "groups: []") // A gateway refuses an empty body.
+	f.specs = groups
 	f.Groups = len(groups)
 	for _, g := range groups {
 		f.Rules += len(g.Rules)
@@ -59,43 +62,12 @@ func readRuleFile(path string) (ruleFile, error) {
 	return f, nil
 }
 
-func (r remote) editNamespace(c console, method, namespace, content string) error {
-	resp, err := r.send(c, method, ruleapi.ConfigPath+"/"+url.PathEscape(namespace), yamlType, content)
+func (r remote) editNamespace(c console, method, namespace string, params url.Values, content string) error {
+	resp, err := r.send(c, method, ruleapi.ConfigPath+"/"+url.PathEscape(namespace)+"?"+params.Encode(), yamlType, content)
 	if err != nil {
 		return err
 	}
 	return resp.Body.Close()
-}
-
-type rulesLoadCmd struct {
-	Files []string `arg:"" name:"file" help:"Its namespace is its base name, without the extension. If any file is bad, none is loaded."`
-}
-
-func (cmd rulesLoadCmd) Run(c console, parent *rulesCmd) error {
-	var files []ruleFile
-	paths := map[string]string{}
-	for _, path := range cmd.Files {
-		f, err := readRuleFile(path)
-		if err != nil {
-			return err
-		}
-		if other, ok := paths[f.Namespace]; ok {
-			return fault.Invalid("%s and %s would both be the namespace %q; rename one", other, path, f.Namespace)
-		}
-		paths[f.Namespace] = path
-		files = append(files, f)
-	}
-	for i, f := range files {
-		if err := parent.editNamespace(c, http.MethodPut, f.Namespace, f.content); err != nil {
-			return fmt.Errorf("%s: %w (%d of %d files were loaded before it)", paths[f.Namespace], err, i, len(files))
-		}
-	}
-	return parent.print(c, map[string][]ruleFile{"loaded": files}, func(s *sheet) {
-		s.row("LOADED", "GROUPS", "RULES")
-		for _, f := range files {
-			s.row(f.Namespace, f.Groups, f.Rules)
-		}
-	})
 }
 
 type rulesDeleteCmd struct {
@@ -106,7 +78,7 @@ func (cmd rulesDeleteCmd) Run(c console, parent *rulesCmd) error {
 	if err := ruleset.CheckName(cmd.Namespace); err != nil {
 		return err
 	}
-	if err := parent.editNamespace(c, http.MethodDelete, cmd.Namespace, ""); err != nil {
+	if err := parent.editNamespace(c, http.MethodDelete, cmd.Namespace, nil, ""); err != nil {
 		return err
 	}
 	return parent.print(c, map[string]string{"deleted": cmd.Namespace}, func(s *sheet) { s.line("Deleted the rules of %s.", cmd.Namespace) })

@@ -1,12 +1,14 @@
 package ruleapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -18,6 +20,8 @@ const (
 	ConfigPath = "/config/v1/rules"
 	// RestorePath, followed by a namespace, takes a rule file from a backup.
 	RestorePath = "/api/v1/admin/rules/restore"
+	// ReplaceParam, if it is false, makes a PUT keep a namespace that shares no group with the file.
+	ReplaceParam = "replace"
 )
 
 var errExists = errors.New("the namespace exists")
@@ -106,7 +110,16 @@ func (x Routes) withFile(h fileHandler) handler {
 
 // putNamespace replaces a namespace with the groups of a whole file.
 func (x Routes) putNamespace(w http.ResponseWriter, r *http.Request, groups specs) error {
-	return x.edit(w, r, func(specs) (specs, error) { return groups, nil })
+	replace, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get(ReplaceParam), "true"))
+	if err != nil {
+		return invalid(ReplaceParam, "it must be true or false")
+	}
+	return x.edit(w, r, func(loaded specs) (specs, error) {
+		if replace {
+			return groups, nil
+		}
+		return groups, ruleset.CheckShared(r.PathValue("namespace"), loaded, groups)
+	})
 }
 
 // restoreNamespace is putNamespace, but leaves a namespace that exists alone, and answers 204 then.

@@ -119,18 +119,6 @@ func TestKnownAnEditOfTheIntervalDropsWhatIsOwed(t *testing.T) {
 	})
 }
 
-func TestKnownARuleThatMovesHereCountsItsLabelledHistoryTwice(t *testing.T) {
-	scenario(t, `{record: n, expr: vector(100)}`, func(t *testing.T, g *gateway) {
-		g.send("n", 100, -10*time.Minute, 0) // as a Prometheus with the external label owner has sent it
-		time.Sleep(time.Minute)
-		var doubled error
-		if g.isLive("sum(avg_over_time(n[1h])) == 200") {
-			doubled = errors.New("a range has both the old series and the new")
-		}
-		knownbug.Open(t, "moved-rules-count-history-twice", doubled)
-	})
-}
-
 func TestKnownAHoleAmongManySeriesDelaysTheOthersAlerts(t *testing.T) {
 	scenario(t, `{alert: High, expr: errors > 0, for: 110s}`, func(t *testing.T, g *gateway) {
 		g.sendOfPod("errors", "whole", 1, 0, time.Hour)
