@@ -138,4 +138,3 @@ func TestAnAlertIsSentAsSoonAsAProxyStopsRefusingIt(t *testing.T) {
 		requireOnTime(t, mendedAt, came["page0"], 2*time.Second)
 	})
 }
-
