@@ -24,8 +24,8 @@ const keepers = "store write bucket cluster exemplar register tenant/limit role/
 func datings() map[string][]string {
 	return map[string][]string{
 		"the time is a sample's or an operator's, and no clock's": {
-			"role/controller/leader settleDate", "store endOtherVersions", "write/otlp Exemplars", "write/otlp addPoints",
-			"write/otlp mendClaims", "store forgottenProcesses",
+			"role/controller/leader settleDate", "store/claims endOtherVersions", "write/otlp Exemplars", "write/otlp addPoints",
+			"write/otlp mendClaims", "store/claims Forgotten",
 		},
 		"the time is the one that most nodes agree on": {
 			"bucket summarize", "bucket/uploader now", "register Next", "role/controller/leader leaveUntagged",

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
@@ -22,6 +21,7 @@ type scratch struct {
 	stored windows
 	scrape head.Scrape
 	ahead  lookahead
+	view   entryView // only while it is in use
 }
 
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
@@ -62,7 +62,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	sh.history.Add(pos)
 	sh.arrivals.now = time.Now().UnixMilli()
 	sh.expireTails(sh.arrivals.now)
-	if !b.Legacy && sh.legacyPairs {
+	if !b.Legacy && sh.legacy.MayHold() {
 		sh.endLegacyPairs()
 	}
 	switch {
@@ -94,18 +94,15 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 func (sh *Shard) write(x *scratch, res *batch.Result) {
 	b := &x.batch
 	defer x.stored.reset()
-	x.stored.evidence = readEvidence(b.Evidence)
+	x.stored.evidence = sh.readEvidence(b.Evidence)
 	if len(b.Defines) > 0 {
 		sh.define(b, res)
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
-	if b.HasClaims() || (b.Legacy && len(b.Runs) > 0) {
-		sh.writeRuns(x, res)
-	} else {
-		sh.divertWithdrawn(b, res)
+	if len(b.Runs) == 0 {
 		sh.writePlain(x, res)
-		sh.joinLegacyImports(x, res)
-		sh.noteLoads(b, res)
+	} else {
+		sh.writeRuns(x, res)
 	}
 	sh.applyMetadata(b)
 	sh.endWrites()
@@ -119,22 +116,6 @@ func (sh *Shard) endWrites() {
 	}
 	sh.returned = nil
 	sh.live.writes.End()
-}
-
-// floatOrHistogram gives a sample as it is stored: a stale histogram is the float marker, and a hint says only whether
-// it is a gauge, because a sender's idea of the sample before it may not be ours.
-func floatOrHistogram(s batch.Histogram) (float64, *histogram.FloatHistogram) {
-	h := s.FH
-	if s.H != nil {
-		h = s.H.ToFloat(nil)
-	}
-	if value.IsStaleNaN(h.Sum) {
-		return h.Sum, nil
-	}
-	if h.CounterResetHint != histogram.GaugeType {
-		h.CounterResetHint = histogram.UnknownCounterReset
-	}
-	return 0, h
 }
 
 // put stores one sample, or says why not. h is nil for a float.
@@ -157,7 +138,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 		}
 	}
 	if t < sh.horizon.Time {
-		if cause, settled := sh.checkOld(&stored.evidence, s.key, t, v, h); settled {
+		if cause, settled := checkOld(&stored.evidence, s.key, t, v, h); settled {
 			return cause
 		}
 	}

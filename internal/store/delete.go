@@ -23,6 +23,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
@@ -136,7 +137,7 @@ func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error
 // addSeries completes a removal with all the keys of some series.
 func (sh *Shard) addSeries(r *segment.Removal, series []segment.Key) error {
 	for _, k := range series {
-		r.Keys = append(r.Keys, k, sourcesOf(k), loadsOf(k))
+		r.Keys = append(r.Keys, k, legacy.SourcesOf(k), legacy.LoadsOf(k))
 		replicas, err := sh.namedReplicas(k, allTimes())
 		if err != nil {
 			return err
@@ -406,7 +407,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 	for slot, span := range spans {
 		s := sh.live.at(slot)
 		if max(sh.agreedFrom(s), r.MinT) <= s.newest && s.newest <= r.MaxT { // Copies agree on that, but not on a series' oldest time.
-			sh.writers.forget(slot)
+			sh.writers.Forget(slot)
 		}
 		keepsNewest := s.newest >= sh.floor && (s.newest < r.MinT || s.newest > r.MaxT)
 		if keepsNewest && !s.is(replicated) { // That of a tentative sample stays on every replica.
@@ -417,12 +418,10 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 		s.newest = span.MaxT
 		s.gap = 0
 		s.buffer.Forget()
-		if p := sh.pairs.of(slot); p != nil {
-			p.Delete(r.MinT, r.MaxT)
-			for _, x := range p.Tentative() {
-				s.oldest = min(s.oldest, x.T)
-				s.newest = max(s.newest, x.T)
-			}
+		if sh.legacy.Has(slot) {
+			tentative := sh.legacy.Delete(slot, r.MinT, r.MaxT)
+			s.oldest = min(s.oldest, tentative.MinT)
+			s.newest = max(s.newest, tentative.MaxT)
 			sh.reviewExtra(slot)
 		}
 	}

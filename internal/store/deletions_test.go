@@ -10,7 +10,7 @@ import (
 
 func TestDeletionsEndWhereThePairsOfAnUntaggedStateBegin(t *testing.T) {
 	ds := deletions{{index: 7, Range: allTimes()}, {index: 9, Range: allTimes(), unseen: true}}
-	for _, mark := range []byte{0, releasedMark, ruleMark, pairMark} {
+	for _, mark := range []byte{0, 1, 3, 4} { // the marks of legacy.State
 		r := wire.NewReader(append(ds.append(nil), mark))
 		require.Equal(t, ds, readDeletions(r))
 		require.Equal(t, mark, r.Byte())

@@ -8,8 +8,8 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/native"
+	"harborline.example/tidemark/internal/store/evidence"
 	"harborline.example/tidemark/internal/store/head"
-	"harborline.example/tidemark/internal/store/legacy"
 )
 
 const (
@@ -37,7 +37,7 @@ type window struct {
 // windows remembers, for one entry, the stored samples around those that are not their series' newest. Finding one
 // sample means decoding a block or walking a buffer, so without it a resent backlog would take quadratic time.
 type windows struct {
-	evidence evidence // stands in for the remote files, which no window has
+	evidence evidence.Evidence // stands in for the remote files, which no window has
 	bySlot   map[uint32]*window
 	pool     []*window // the first len(bySlot) are in use
 	loaded   int       // samples, since the last reset
@@ -104,7 +104,7 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 
 // putLate is put for a sample that is not later than its series' newest.
 func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, ws *windows) batch.Cause {
-	if sh.pairs.of(slot).Contradicts(legacy.Sample{T: t, V: v, H: h}) {
+	if !sh.legacy.IsEmpty() && sh.legacy.Contradicts(slot, t, v, h) {
 		return batch.Conflict
 	}
 	inserted, cause := sh.insertLate(slot, t, v, h, ws)
@@ -112,7 +112,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 		s.oldest = min(s.oldest, t)
 		sh.noteStreamSample(s, slot, t, v, h, false)
 	} else if inserted {
-		sh.pairs.of(slot).Displace(t)
+		sh.legacy.Displace(slot, t)
 		sh.noteLate(slot, t)
 	}
 	return cause

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -12,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/exemplar"
+	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
@@ -39,8 +41,6 @@ type Slice struct {
 	widen.Snapshot
 	// Before is where the slice of history should end.
 	Before int64
-	// Mended lets Copy use the fields of level.Mended.
-	Mended bool
 
 	sh      *Shard
 	metric  string
@@ -62,7 +62,7 @@ func (sh *Shard) NextSlice(metric string, from widen.Cursor) (*Slice, error) {
 	if sh.err != nil {
 		return nil, sh.wrap(sh.err)
 	}
-	if sh.legacyPairs {
+	if sh.legacy.MayHold() {
 		return nil, ErrNotYet
 	}
 	last := sh.history.Last
@@ -106,7 +106,7 @@ func (sh *Shard) sliceEnd(metric string, start int64) int64 {
 // Copy reads the slice up to the cursor that Snapshot.NextLoad has given, for some cells of a shape. It returns the Samples of
 // their last Loads. If there is too much for those, it first calls part, with Samples that are nil for a cell that gets none.
 func (s *Slice) Copy(to widen.Cursor, shape placement.Shape, cells []int, part func(samples [][]byte) error) ([][]byte, error) {
-	c := &copier{sh: s.sh, shape: shape, byCell: map[int]*loadBuilder{}, part: part, mended: s.Mended, withState: to.Before == widen.EndOfTime}
+	c := &copier{sh: s.sh, shape: shape, byCell: map[int]*loadBuilder{}, part: part, withState: to.Before == widen.EndOfTime}
 	for _, cell := range cells {
 		c.byCell[cell] = new(loadBuilder)
 		c.builders = append(c.builders, c.byCell[cell])
@@ -172,7 +172,6 @@ type copier struct {
 	builders  []*loadBuilder
 	byCell    map[int]*loadBuilder
 	part      func([][]byte) error
-	mended    bool
 	withState bool // the slice reaches the present, so live series bring their state
 	size      int  // of the builders, about
 	isFull    bool // the part should end
@@ -265,9 +264,9 @@ func (c *copier) copySeries(s Series, in segment.Range, ended bool) error {
 		}
 	}
 	moved := movedSeries{ended: ended}
-	moved.sources, err = c.recordIn(sourcesOf(s.key), in)
-	if err == nil && c.mended {
-		moved.withdrawals, err = c.recordIn(withdrawalsOf(s.key), in)
+	moved.sources, err = c.recordIn(legacy.SourcesOf(s.key), in)
+	if err == nil {
+		moved.withdrawals, err = c.recordIn(legacy.WithdrawalsOf(s.key), in)
 	}
 	if err != nil {
 		return err
@@ -335,21 +334,13 @@ func (sh *Shard) readLiveState(key segment.Key, moved *movedSeries) {
 	}
 	at, loaded := sh.loaded[slot]
 	moved.loaded = loaded && at == sh.live.at(slot).newest
-	if sh.writers.has(slot) {
-		moved.writers = sh.writers[slot].Append(nil)
-	}
-	if sh.hasFormerOwner(slot) {
-		moved.owner = appendPair(nil, sh.pairs[slot])
-	}
+	moved.writers = sh.writers.Export(slot)
+	moved.owner = sh.legacy.ExportOwner(slot)
 }
 
 func (c *copier) recordIn(key segment.Key, in segment.Range) (moved movedRecord, err error) {
-	found := &c.samples
-	err = c.sh.loadRecord(key, in, found)
-	for i, t := range found.T {
-		moved = append(moved, recordedValue{t, found.V[i]})
-	}
-	return moved, err
+	err = c.sh.loadRecord(key, in, &c.samples)
+	return movedRecord{slices.Clone(c.samples.T), slices.Clone(c.samples.V)}, err
 }
 
 func (c *copier) copyExemplars(s exemplar.Series) error {

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -241,7 +242,7 @@ func (sh *Shard) purgeFile(f *file, r *segment.Removal) error {
 // so it leaves out the series of other metrics that have the same.
 func (sh *Shard) remainsOf(metric string) (r *segment.Removal, touched []*file, err error) {
 	hash := segment.MetricHash(metric)
-	hashes := []uint32{hash, ^hash} // The records of legacy_loads.go have inverted keys.
+	hashes := []uint32{hash, ^hash} // The records of package legacy have inverted keys.
 	foreign := map[segment.Key]bool{}
 	r = &segment.Removal{Range: allTimes()}
 	classify := func(k segment.Key, name string) {
@@ -249,7 +250,7 @@ func (sh *Shard) remainsOf(metric string) (r *segment.Removal, touched []*file, 
 			r.Keys = append(r.Keys, k)
 			return
 		}
-		for _, own := range []segment.Key{k, sourcesOf(k), withdrawalsOf(k)} {
+		for _, own := range []segment.Key{k, legacy.SourcesOf(k), legacy.WithdrawalsOf(k)} {
 			foreign[withoutVariant(own)] = true
 		}
 	}

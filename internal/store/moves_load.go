@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/store/writers"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -30,22 +30,25 @@ type movedSeries struct {
 	loaded      bool        // its newest sample came from a restore or an import
 	writers     []byte      // its writers.Series, or empty
 	owner       []byte      // its former owner, or empty
-	sources     movedRecord // of sourcesOf
-	withdrawals movedRecord // of withdrawalsOf
+	sources     movedRecord // of legacy.SourcesOf
+	withdrawals movedRecord // of legacy.WithdrawalsOf
 }
 
 // movedRecord is part of a record that an earlier release kept beside a series. It ascends in time.
-type movedRecord []recordedValue
+type movedRecord struct {
+	times  []int64
+	values []float64
+}
 
-type recordedValue struct {
-	t int64
-	v float64
+func (r *movedRecord) read(from *wire.Reader) {
+	r.times = append(r.times, from.Varint())
+	r.values = append(r.values, from.Float())
 }
 
 func (r movedRecord) append(dst []byte, field wire.Field) []byte {
-	for _, s := range r {
+	for i, t := range r.times {
 		dst = field.Append(dst, func(dst []byte) []byte {
-			return binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, s.t), math.Float64bits(s.v))
+			return binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, t), math.Float64bits(r.values[i]))
 		})
 	}
 	return dst
@@ -60,11 +63,11 @@ const (
 	movedSource  wire.Field = 5 // repeated
 	movedOwner   wire.Field = 6
 
-	movedWithdrawal wire.Field = 85 // repeated; from level.Mended
+	movedWithdrawal wire.Field = 85 // repeated
 )
 
 func (m *movedSeries) isEmpty() bool {
-	return !m.ended && !m.loaded && len(m.writers)+len(m.owner)+len(m.sources)+len(m.withdrawals) == 0
+	return !m.ended && !m.loaded && len(m.writers)+len(m.owner)+len(m.sources.times)+len(m.withdrawals.times) == 0
 }
 
 func (m *movedSeries) append(dst []byte) []byte {
@@ -91,9 +94,9 @@ func readMovedSeries(r *wire.Reader) (m movedSeries) {
 		case movedOwner:
 			m.owner = r.Rest()
 		case movedSource:
-			m.sources = append(m.sources, recordedValue{r.Varint(), r.Float()})
+			m.sources.read(r)
 		case movedWithdrawal:
-			m.withdrawals = append(m.withdrawals, recordedValue{r.Varint(), r.Float()})
+			m.withdrawals.read(r)
 		default:
 			r.Skip(f)
 		}
@@ -200,10 +203,11 @@ func holdsOnly(b *batch.Batch, metric string) bool {
 func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
 	for _, ref := range refs {
 		if sh.live.byRef(ref) != nil {
-			sh.dropFormerOwner(ref.Slot()) // The source may have, since the last Load.
-			sh.arrivals.forget(ref.Slot()) // A copy is no sign of a sender that is behind.
+			sh.legacy.DropOwner(ref.Slot()) // The source may have, since the last Load.
+			sh.arrivals.forget(ref.Slot())  // A copy is no sign of a sender that is behind.
 		}
 	}
+	old := new(entryView).begin(sh, nil, 0)
 	var ended []uint32
 	for _, m := range list {
 		if m.define >= len(refs) || sh.live.byRef(refs[m.define]) == nil {
@@ -211,14 +215,17 @@ func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
 		}
 		slot := refs[m.define].Slot()
 		s := sh.live.at(slot)
-		if !sh.adoptWriters(slot, m) {
+		if len(m.writers) > 0 && !sh.writers.Import(slot, m.writers) {
+			return false
+		}
+		if len(m.owner) > 0 && !sh.legacy.ImportOwner(slot, m.owner) {
 			return false
 		}
 		if m.loaded {
 			sh.markLoaded(slot, s.newest)
 		}
-		sh.adoptRecord(sourcesOf(s.key), m.sources)
-		sh.adoptRecord(withdrawalsOf(s.key), m.withdrawals)
+		old.AdoptRecord(legacy.SourcesOf(s.key), m.sources.times, m.sources.values)
+		old.AdoptRecord(legacy.WithdrawalsOf(s.key), m.withdrawals.times, m.withdrawals.values)
 		if m.ended && !s.is(aStream) {
 			ended = append(ended, slot)
 		}
@@ -228,38 +235,4 @@ func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
 		sh.cull(slices.Compact(ended))
 	}
 	return true
-}
-
-// adoptWriters returns false if a state does not decode.
-func (sh *Shard) adoptWriters(slot uint32, m movedSeries) bool {
-	if len(m.writers) > 0 {
-		r := wire.NewReader(m.writers)
-		state := writers.Read(r)
-		if r.Done() != nil {
-			return false
-		}
-		sh.writers.set(slot, state)
-	}
-	if len(m.owner) > 0 {
-		r := wire.NewReader(m.owner)
-		owner := readPair(r)
-		if r.Done() != nil || owner == nil || !owner.Owned() {
-			return false
-		}
-		sh.pairs.set(slot, owner)
-	}
-	return true
-}
-
-// adoptRecord adds to a record the times that it lacks.
-func (sh *Shard) adoptRecord(key segment.Key, moved movedRecord) {
-	if len(moved) == 0 {
-		return
-	}
-	noted := sh.readRecord(key, moved[0].t, moved[len(moved)-1].t)
-	for _, s := range moved {
-		if s.t >= sh.localFrom() && !hasTime(noted, s.t) {
-			sh.record(key, s.t, s.v)
-		}
-	}
 }

@@ -83,10 +83,10 @@ func (sh *Shard) tapEntry(b *batch.Batch, res *batch.Result) {
 			continue
 		}
 		for _, f := range b.Floats {
-			t.note(sh, resolve(f.Ref, res), f.T)
+			t.note(sh, res.Resolve(f.Ref), f.T)
 		}
 		for _, h := range b.Histograms {
-			t.note(sh, resolve(h.Ref, res), h.T)
+			t.note(sh, res.Resolve(h.Ref), h.T)
 		}
 		for _, s := range b.Exemplars {
 			if s.Labels.Get(segment.NameLabel) == metric {

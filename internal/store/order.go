@@ -20,13 +20,6 @@ type place struct {
 	i   int
 }
 
-func resolve(ref batch.Ref, res *batch.Result) batch.Ref {
-	if ref.Provisional() {
-		return res.Refs[ref.Slot()]
-	}
-	return ref
-}
-
 func floatKey(f *batch.Float) (batch.Ref, int64)         { return f.Ref, f.T }
 func histogramKey(h *batch.Histogram) (batch.Ref, int64) { return h.Ref, h.T }
 
@@ -35,7 +28,7 @@ func placesOf[T any](list []T, from int, key func(*T) (batch.Ref, int64), res *b
 	places := make([]place, len(list)-from)
 	for k := range places {
 		ref, t := key(&list[from+k])
-		places[k] = place{resolve(ref, res), t, from + k}
+		places[k] = place{res.Resolve(ref), t, from + k}
 	}
 	return places
 }
@@ -74,10 +67,36 @@ func sortRun[T any](list []T, from int, key func(*T) (batch.Ref, int64), res *ba
 	}
 }
 
-// writeRuns is writeClaims or replayLegacy, with each long run in order. The choice among senders depends on the order, so an entry of 0.2.0
-// is left as it is.
+// writeRuns stores the samples of an entry that says who sent them: OTLP senders, a restore or an import, or a release up to 0.3.0.
 func (sh *Shard) writeRuns(x *scratch, res *batch.Result) {
-	b, origins := &x.batch, map[bool]map[int]int{false: {}, true: {}} // by Reject.Histogram
+	b := &x.batch
+	old := x.view.begin(sh, &x.stored, b.Stamp.Salt)
+	defer func() { x.view = entryView{} }()
+	mayJoin := true
+	switch {
+	case b.HasClaims():
+		inOrder(b, res, func() {
+			old.DivertWithdrawn(b, res) // A gateway merges a load's samples with other requests'.
+			sh.writers.Apply(&x.view, b, &x.stored.evidence, res)
+		})
+		mayJoin = slices.ContainsFunc(b.Runs, func(run batch.Run) bool { return run.Claim != nil && run.Claim.Mended })
+	case b.Legacy:
+		inOrder(b, res, func() { old.Replay(b, res) })
+		mayJoin = false
+	default:
+		old.DivertWithdrawn(b, res)
+		sh.writePlain(x, res)
+	}
+	if mayJoin && sh.replicas.HasNames() {
+		old.JoinImports(b, res)
+	}
+	sh.noteLoads(b, res)
+}
+
+// inOrder calls write with each long run sorted, and gives its rejects the indexes that the samples had. The choice among senders
+// depends on the order, so an entry of 0.2.0 is left as it is.
+func inOrder(b *batch.Batch, res *batch.Result, write func()) {
+	origins := map[bool]map[int]int{false: {}, true: {}} // by Reject.Histogram
 	var done batch.Run
 	for i := 0; i < len(b.Runs) && b.Stamped; i++ {
 		run := b.Runs[i]
@@ -85,16 +104,7 @@ func (sh *Shard) writeRuns(x *scratch, res *batch.Result) {
 		sortRun(b.Histograms[:run.Histograms], done.Histograms, histogramKey, res, origins[true])
 		done = run
 	}
-	if b.HasClaims() {
-		sh.divertWithdrawn(b, res) // A gateway merges a load's samples with other requests'.
-		sh.writeClaims(b, &x.stored, res)
-		if slices.ContainsFunc(b.Runs, func(run batch.Run) bool { return run.Claim != nil && run.Claim.Mended }) {
-			sh.joinLegacyImports(x, res)
-		}
-	} else {
-		sh.replayLegacy(b, &x.stored, res)
-	}
-	sh.noteLoads(b, res)
+	write()
 	for i, reject := range res.Rejects {
 		if origin, moved := origins[reject.Histogram][reject.Index]; moved {
 			res.Rejects[i].Index = origin
@@ -102,20 +112,20 @@ func (sh *Shard) writeRuns(x *scratch, res *batch.Result) {
 	}
 }
 
-// writePlain stores samples that no choice among senders concerns, Once one has proved late, the other late ones wait for the
+// writePlain stores samples that no choice among senders concerns. Once one has proved late, the other late ones wait for the
 // end and are sorted, which changes no outcome.
 func (sh *Shard) writePlain(x *scratch, res *batch.Result) {
 	b := &x.batch
 	putFloat := func(i int) {
 		f := &b.Floats[i]
-		if cause := sh.put(resolve(f.Ref, res), f.T, f.V, nil, &x.stored); cause != 0 {
+		if cause := sh.put(res.Resolve(f.Ref), f.T, f.V, nil, &x.stored); cause != 0 {
 			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Cause: cause})
 		}
 	}
 	putHistogram := func(i int) {
 		h := b.Histograms[i]
-		v, fh := floatOrHistogram(h)
-		if cause := sh.put(resolve(h.Ref, res), h.T, v, fh, &x.stored); cause != 0 {
+		v, fh := h.Stored()
+		if cause := sh.put(res.Resolve(h.Ref), h.T, v, fh, &x.stored); cause != 0 {
 			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Histogram: true, Cause: cause})
 		}
 	}

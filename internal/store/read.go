@@ -85,8 +85,10 @@ func (sh *Shard) beginInMemory(rd *reading, h *Series, mint, maxt int64, dst *Sa
 		return sh.err
 	}
 	rd.files, err = sh.readMemory(rd.series, rd.MinT, maxt, dst)
-	if rd.series.hasExtra && sh.legacyPairs && err == nil {
-		sh.readTentative(rd.series, rd.MinT, maxt, dst)
+	if rd.series.hasExtra && sh.legacy.MayHold() && err == nil {
+		if slot, live := sh.live.find(rd.series.key); live {
+			sh.legacy.ReadTentative(slot, rd.MinT, maxt, dst)
+		}
 	}
 	return err
 }

@@ -15,7 +15,7 @@ func (sh *Shard) putScrapes(x *scratch, n int, res *batch.Result) int {
 			x.ahead.advance(sh, n)
 		}
 		f := &floats[n]
-		ref := resolve(f.Ref, res)
+		ref := res.Resolve(f.Ref)
 		s := sh.live.byRef(ref)
 		if s == nil || f.T <= s.newest || !sh.mayAppend(f.T) {
 			break
@@ -32,7 +32,7 @@ func (sh *Shard) putScrapes(x *scratch, n int, res *batch.Result) int {
 			if !scrape.Empty() {
 				sh.unflushed += int64(sh.arena.Flush(scrape))
 			}
-			if n == len(floats) || !sh.live.isBeside(resolve(floats[n].Ref, res), s) {
+			if n == len(floats) || !sh.live.isBeside(res.Resolve(floats[n].Ref), s) {
 				sh.unflushed += int64(sh.arena.Append(&s.buffer, f.T, f.V))
 				continue
 			}

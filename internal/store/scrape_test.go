@@ -27,7 +27,7 @@ func applyOneByOne(t *testing.T, sh *Shard, pos cluster.Position, entry []byte, 
 	sh.define(&x.batch, &res)
 	sh.live.writes.Begin(pos.Index)
 	for _, f := range x.batch.Floats {
-		require.Zero(t, sh.put(resolve(f.Ref, &res), f.T, f.V, nil, &x.stored))
+		require.Zero(t, sh.put(res.Resolve(f.Ref), f.T, f.V, nil, &x.stored))
 	}
 	sh.endWrites()
 }

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store/change"
+	"harborline.example/tidemark/internal/store/claims"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/pairs"
@@ -46,13 +47,15 @@ const isReturned, isLoaded, isStream = 1, 2, 4
 // snapshot copies the series into room, if they fit.
 func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	out := &snapshot{state: *st, slots: len(st.live.places), series: capacity[:0], encodedReplicas: st.replicas.Append(nil)}
-	out.rewrites, out.families, out.pairs = st.rewrites.Folded(), maps.Clone(st.families), st.pairs.clone()
+	out.rewrites = st.rewrites.Folded()
+	out.families = maps.Clone(st.families)
+	out.legacy = st.legacy.Clone()
 	out.registers = st.registers.Clone()
 	out.exemplars = exemplar.Table{}
 	out.savedExemplars = st.exemplars.Snapshot()
-	out.writers = nil
+	out.writers = claims.Writers{}
 	out.arena = head.Arena{}
-	out.encodedWriters = st.writers.append(nil)
+	out.encodedWriters = st.writers.Append(nil)
 	out.suspects = st.suspects.Clone()
 	out.loaded, out.live = nil, liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
 	out.live.pool = labelpool.Pool{Text: st.live.pool.Text, Added: st.live.pool.Added}
@@ -108,7 +111,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
 	dst = statePlaces.AppendLarge(dst, len(st.series), st.appendPlaces)
 	dst = stateDeletions.Append(dst, st.deletions.append)
-	dst = statePairs.Append(dst, st.pairs.append)
+	dst = statePairs.Append(dst, st.legacy.Append)
 	dst = stateReplicas.AppendBytes(dst, st.encodedReplicas)
 	dst = stateWriters.AppendBytes(dst, st.encodedWriters)
 	dst = stateSuspects.AppendBytes(dst, st.suspects.Append(nil))
@@ -174,43 +177,16 @@ func decodeSections(sections []byte) (st state, places []head.Place, err error) 
 		case stateReplicas:
 			st.replicas.Read(r, liveForPairs{&st}, liveForPairs{&st}.streams)
 		case stateWriters:
-			st.writers = readWriterStates(r, &st.live)
+			st.writers = claims.Read(r, st.live.has)
 		case stateSuspects:
 			st.suspects = suspect.ReadTable(r)
 		case statePairs:
-			st.readPairs(r)
+			st.readLegacy(r)
 		default:
 			r.Skip(f)
 		}
 	}
 	return st, places, r.Done()
-}
-
-// decodeUntaggedState reads a state of 0.3.0. One of 0.2.0 has no fence, culls or listing. One of 0.1.0 has no pool of labels
-// either, and no version: it begins with its position, which is never zero.
-func decodeUntaggedState(data []byte) (st state, err error) {
-	const fencedState, pooledState = "\x00\x00\x04", "\x00\x00\x03"
-	data, fenced := bytes.CutPrefix(data, []byte(fencedState))
-	pooled := fenced
-	if !fenced {
-		data, pooled = bytes.CutPrefix(data, []byte(pooledState))
-	}
-	r := wire.NewReader(data)
-	if fenced {
-		st.readFence(r)
-	}
-	st.readProgress(r)
-	st.live.writes = change.RestoreWrites(change.ReadMarks(r))
-	st.rewrites = change.ReadRewrites(r, readHandle)
-	st.families = readFamilies(r)
-	form := spelledOut
-	if pooled {
-		form = wholeSets
-	}
-	st.loaded = st.live.read(r, form)
-	st.deletions = readDeletions(r)
-	st.readPairs(r)
-	return st, r.Done()
 }
 
 func (st *state) appendProgress(dst []byte) []byte {

@@ -68,7 +68,6 @@ func (m *Mover) serve(call widen.Call) widen.Result {
 		return widen.Result{}
 	}
 	cell := slices.Index(call.Move.To.Shards, call.Target)
-	slice.Mended = true
 	samples, err := slice.Copy(load.To, call.Move.To.Shape, []int{cell}, func([][]byte) error { return errors.New("the slice is too large for a test") })
 	check(shard.tb, err)
 	load.Samples = samples[0]

@@ -123,7 +123,6 @@ func (c *metricCopy) copySlice() error {
 	if err != nil {
 		return err
 	}
-	slice.Mended = true
 	load, ok := slice.NextLoad(c.req.Call(widen.Progress{Cursor: from}), slice.Before)
 	if !ok {
 		c.h.cfg.Logger.Warn("a metric cannot move, since some of what was copied may have been deleted or lost", "metric", grid.Metric, "source", c.req.Shard())
