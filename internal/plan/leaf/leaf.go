@@ -76,8 +76,10 @@ type Leaf struct {
 	bytes       int
 	slow        []*labels.Matcher // those that take too long for a filter
 	tooLarge    bool
-	plainSums   bool
 }
+
+// Adds reports whether the aggregation's state is a sum and its rounding error.
+func (o Op) Adds() bool { return o == Sum || o == Avg }
 
 // New returns l in canonical form. It leaves l's slices alone.
 func New(l Leaf) *Leaf {

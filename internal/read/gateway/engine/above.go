@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -16,7 +15,6 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/column"
-	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/gateway/notes"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -128,16 +126,10 @@ func (r *run) matrixOf(p *pass, part int) (promql.Matrix, error) {
 	return res.Matrix, nil
 }
 
-// formerSumsNote is for the cache alone. An entry that has it is dropped once a refresh needs no summary of an earlier feature level.
-const formerSumsNote = "former sums"
-
 // annotate gives p the annotations of its leaves and of the expression above them. It reports whether any names its steps.
 func (r *run) annotate(p *pass) (timed bool) {
 	p.notes = p.raised.All(r.q.Query, r.want, r.req.End, func(part int) annotations.Annotations { return p.answers[part].Result.Notes })
 	p.Notes = nil
-	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.FormerSums }) {
-		p.Notes = []string{formerSumsNote}
-	}
 	if !p.raised.Whole() {
 		p.TimedFrom = math.MinInt64 // No step can be reused without its count.
 	}

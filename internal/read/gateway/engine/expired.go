@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/tenant"
@@ -172,12 +171,6 @@ func (r *run) retentionWarning(floor int64) string {
 		fate = "are hidden by the tenant's quota"
 	}
 	return "the query reaches past retention: samples before " + time.UnixMilli(floor).UTC().Format(time.RFC3339) + " " + fate
-}
-
-// nodesTakeFloors is false while a node may be of 0.4.0. The gateway then evaluates such a query from raw samples.
-func (e *Engine) nodesTakeFloors() bool {
-	m := e.cfg.Source.Map()
-	return m != nil && m.Level() >= level.Mended
 }
 
 // floorFor returns a read's Floor.

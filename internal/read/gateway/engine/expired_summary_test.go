@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -19,7 +18,6 @@ func TestSummariesAnswerInstantsAndSubqueriesThatReachATenantsRetention(t *testi
 	w, seen := newWorld(t, small), newWorld(t, small)
 	w.now.Store(noon)
 	seen.now.Store(noon)
-	w.finalize()
 	for pod := range 20 {
 		w.load(noon-180*minute, fmt.Sprintf(`c_total{pod="%d"} 0+1x720`, pod))
 		seen.load(noon-60*minute, fmt.Sprintf(`c_total{pod="%d"} 480+1x240`, pod))
@@ -49,7 +47,6 @@ func TestSummariesAnswerInstantsAndSubqueriesThatReachATenantsRetention(t *testi
 func TestKnownStepsThatAllReachATenantsRetentionAreNotServed(t *testing.T) {
 	w := newWorld(t, small)
 	w.now.Store(noon)
-	w.finalize()
 	w.load(noon-180*minute, `c_total 0+1x720`)
 	req := engine.Request{Query: `sum(increase(c_total[2h]))`, Start: noon - 10*minute, End: noon, Step: minute}
 	w.gateway(engine.Config{}).warm(req)
@@ -60,10 +57,4 @@ func TestKnownStepsThatAllReachATenantsRetentionAreNotServed(t *testing.T) {
 		broken = errors.New("it takes the exact path")
 	}
 	knownbug.Open(t, "panels-never-served", broken)
-}
-
-func (w *world) finalize() {
-	m := *w.m
-	m.Reached = level.Mended
-	w.grown.Store(&m)
 }

@@ -24,9 +24,6 @@ func (r *run) askForPatch(part int, old *cache.Entry) {
 	rd := &r.reads[part]
 	if old != nil && rd.Grid.N > 0 && rd.Join == nil && r.worthWindow(part, old.Sources[part], rd.Grid.N) {
 		rd.Window = old.Sources[part].Window
-		if rd.Window != nil && !rd.Window.Leaf().AddsLike(rd.Leaf.At(r.m.Level())) {
-			rd.Window = nil
-		}
 		rd.Kept = rd.Window.Kept(rd.Grid, old.FreshSteps())
 	}
 }

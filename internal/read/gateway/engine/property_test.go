@@ -106,9 +106,6 @@ func newHistory(t *testing.T, seed uint64) *history { return newHistoryOn(t, see
 
 func newHistoryOn(t *testing.T, seed uint64, layout placement.Layout) *history {
 	h := &history{world: newWorld(t, layout), r: rand.New(rand.NewPCG(seed, 0))}
-	if seed%4 < 2 { // Each feature level adds in its own way.
-		h.finalize()
-	}
 	h.now.Store(noon)
 	h.pending = corpus.RandomSeries(h.r, noon-20*minute, noon+6*minute)
 	for range 10 {

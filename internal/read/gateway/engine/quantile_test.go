@@ -83,9 +83,8 @@ func TestASketchOfALongWindowInAnOldPlanAnswersExactly(t *testing.T) {
 // tap is a gateway's pool, which shows each read before it is sent and counts the bytes of the replies.
 type tap struct {
 	*world
-	sending    func(*shardapi.Read)
-	tally      atomic.Pointer[tally]
-	formerSums atomic.Bool // in any reply
+	sending func(*shardapi.Read)
+	tally   atomic.Pointer[tally]
 }
 
 // A tally counts each shard's answer to a read once, since the number of hedges depends on the machine's load.
@@ -135,9 +134,6 @@ func (p *tap) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offe
 		isAnswer := resp.Decode(reply) == nil
 		if isAnswer && y != nil {
 			y.add(&r, &resp, len(reply))
-		}
-		if isAnswer && slices.ContainsFunc(resp.Answers, func(a shardapi.Answer) bool { return a.FormerSums }) {
-			p.formerSums.Store(true)
 		}
 		done(reply, err)
 	})

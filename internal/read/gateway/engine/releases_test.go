@@ -32,7 +32,7 @@ func TestNoCachedStepOutlastsTheReleaseThatComputedIt(t *testing.T) {
 		require.NoError(t, err)
 		return res.Trace.Leaves[0].CachedSteps > 0
 	}
-	last, next := cluster.Build{Release: "0.4.0", NewestLevel: level.Tagged}, cluster.Build{Release: "0.5.0", NewestLevel: level.Mended}
+	last, next := cluster.Build{Release: "last", NewestLevel: level.Oldest}, cluster.Build{Release: "next", NewestLevel: level.Newest}
 
 	restart(nodes, last)
 	restart(nodes[1:], next)
@@ -46,7 +46,7 @@ func TestNoCachedStepOutlastsTheReleaseThatComputedIt(t *testing.T) {
 	require.False(t, usesCache(), "all nodes have been upgraded")
 	require.True(t, usesCache())
 
-	m.Reached = level.Mended
+	m.Reached = level.Newest
 	require.False(t, usesCache(), "the upgrade is finalized")
 	require.True(t, usesCache())
 }

@@ -63,7 +63,6 @@ func TestASumOverAJoinIsRoundedOnce(t *testing.T) {
 func TestHugeValuesThatCancelLeaveTheSumOfTheOthers(t *testing.T) {
 	for _, most := range []float64{1e9, math.MaxInt64, math.MaxFloat32, math.MaxFloat64} {
 		w, r := newWorld(t, small), rand.New(rand.NewPCG(1, 2))
-		w.finalize()
 		w.now.Store(noon)
 		values, exact := []float64{most, most, most, -most, -most, -most}, new(big.Rat)
 		for range 94 {
@@ -136,7 +135,6 @@ func TestHugeSamplesThatCancelAreAddedInOrder(t *testing.T) {
 // worldOfTwelves has, for each value of the label order, six series of m that add up to 12.
 func worldOfTwelves(t *testing.T) *world {
 	w := newWorld(t, small)
-	w.finalize()
 	w.now.Store(noon)
 	terms := []float64{0x1p127, 0x1p64, 5, 7, -0x1p64, -0x1p127}
 	for i := range terms {

@@ -43,11 +43,6 @@ func (e *Engine) prepareFor(ctx context.Context, req Request) (_ *query, _ Reque
 		req.floors, err = e.floorsFor(ctx, req.scope)
 	}
 	req.reachesExpired = err == nil && e.reachesExpired(q, req)
-	if req.reachesExpired && !e.nodesTakeFloors() {
-		req.onlySamples = true
-		req.Exact = true
-		return e.prepare(req)
-	}
 	return q, req, err
 }
 

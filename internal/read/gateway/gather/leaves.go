@@ -81,7 +81,6 @@ type Answer struct {
 
 	// Unsketchable says that a sketch failed its bound, so the leaf needs a summary without one.
 	Unsketchable bool
-	FormerSums   bool // as in shardapi.Answer
 
 	Positions []cluster.Position // one for each shard, taken before it was read
 	Mark      Mark
@@ -284,7 +283,6 @@ func (l *leaves) start(i int) *job {
 	} else {
 		state.leaf = rd.Leaf.Exact()
 	}
-	state.leaf = state.leaf.At(l.m.Level())
 	state.replies = nil
 	state.table = nil
 	state.tableBytes = 0
@@ -478,7 +476,6 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 		a.Oldest = math.MinInt64
 		state.keptUnsure = state.kept != nil
 	}
-	a.FormerSums = a.FormerSums || reply.FormerSums
 	a.Series = a.Series + reply.Series
 	a.Samples = a.Samples + reply.Samples
 	a.Worked = max(a.Worked, resp.Worked)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 )
@@ -48,7 +47,6 @@ type sharedRead struct {
 type viewKey struct {
 	summary plan.ID
 	route   cluster.RouteStamp
-	level   level.Level // decides how its sums are kept
 }
 
 type viewRound struct {
@@ -71,7 +69,7 @@ type ticket struct {
 
 // join puts a read of a summary into its view's next round. It returns nil if the read should go alone.
 func (g *Gatherer) join(m *cluster.Map, s *plan.Summary, rd *Read) *ticket {
-	view := viewKey{summary: s.ID, level: m.Level()}
+	view := viewKey{summary: s.ID}
 	if len(m.Grids) > 0 {
 		view.route = m.Directory().StampOf(s.Leaf.Equalities())
 	}
@@ -240,7 +238,6 @@ func (l *leaves) takeShare(i int, t *ticket) error {
 	a.Positions = all.Positions
 	a.Floor = all.Floor
 	a.FloorSum = all.FloorSum
-	a.FormerSums = all.FormerSums
 	a.Suspects = all.Suspects.Matching(l.q.Reads[i].Leaf.Matchers)
 	a.Mark = t.round.mark
 	t.view.mu.Lock()

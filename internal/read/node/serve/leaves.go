@@ -86,7 +86,6 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 			return err
 		}
 		// After the read, so that it tells of every write that the data reflects.
-		a.FormerSums = slices.ContainsFunc(sources, func(src source) bool { return src.attest.FormerSums })
 		a.Suspects = suspectsOf(sources, rd.Leaf.Matchers, rd.Cover.Start-rd.Leaf.Reach+1, rd.Cover.End())
 		for _, src := range sources {
 			oldest, ok := src.Oldest(rd.Leaf.Metric(), src.since)

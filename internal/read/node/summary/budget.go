@@ -29,14 +29,8 @@ type eviction struct {
 // Budget returns the bytes that summaries may use at present.
 func (k *Keeper) Budget() int64 { return k.cfg.Budget + k.spare.Load() }
 
-// Bytes returns what summaries take at present. Former ones do not count, since they give way to any other.
-func (k *Keeper) Bytes() int64 {
-	n := k.bytes.Load()
-	for _, s := range k.state.Load().former {
-		n -= s.bytes.Load()
-	}
-	return max(n, 0)
-}
+// Bytes returns what summaries take at present.
+func (k *Keeper) Bytes() int64 { return max(k.bytes.Load(), 0) }
 
 // limit is where warm-up stops. It lies above all that the planner grants, and the rest of the budget is slack for the runs
 // of backfill that are under way by then.

@@ -22,9 +22,7 @@ func (k *Keeper) AllHoldings() (out []plan.Holding) {
 		for _, fam := range st.families {
 			started := fam.started()
 			for _, s := range fam.summaries {
-				if st.speaks(s) {
-					out = append(out, s.holding(fam, started))
-				}
+				out = append(out, s.holding(fam, started))
 			}
 		}
 		for id, r := range st.refused {
@@ -46,7 +44,7 @@ func (k *Keeper) changedHoldings() []plan.Holding {
 	for _, fam := range st.families {
 		started := fam.started()
 		for _, s := range fam.summaries {
-			if h := s.holding(fam, started); st.speaks(s) && differs(s.reported, h) {
+			if h := s.holding(fam, started); differs(s.reported, h) {
 				s.reported = h
 				out = append(out, h)
 			}

@@ -37,9 +37,6 @@ func (k *Keeper) Lacks(unread map[plan.ID]bool) Lacks {
 		for _, fam := range st.families {
 			started := fam.started()
 			for _, s := range fam.summaries {
-				if !st.speaks(s) {
-					continue
-				}
 				answered := s.answered.Load() != 0
 				if answered && s.window.Span > recent { // Its recent steps may be in use.
 					continue

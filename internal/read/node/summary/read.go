@@ -29,7 +29,6 @@ type reader struct {
 	now        int64
 	helpers    *helpers
 	keeper     *Keeper
-	former     *reader // of the summary that this one has replaced, or nil
 }
 
 // Reader returns a function that reads one shard for rd, or nil if rd's summary does not serve its leaf, or is not held
@@ -47,24 +46,8 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 		}
 		return nil
 	}
-	r, former := k.readerOf(st, s, rd), k.readerOf(st, st.former[s.id], rd)
-	switch {
-	case r != nil:
-		r.former = former
-		return r.readEither
-	case former != nil:
-		return former.read
-	}
-	return nil
-}
-
-// readerOf returns nil unless s serves rd. Plain sums can be given a record of loss, but not the other way round.
-func (k *Keeper) readerOf(st *state, s *summary, rd *shardapi.Read) *reader {
-	if s == nil {
-		return nil
-	}
 	filter, ok := s.leaf.Serves(rd.Leaf)
-	if !ok || (s.leaf.RecordsLoss() && rd.Leaf.PlainSums()) {
+	if !ok {
 		return nil
 	}
 	now := k.cfg.Now().UnixMilli()
@@ -80,7 +63,7 @@ func (k *Keeper) readerOf(st *state, s *summary, rd *shardapi.Read) *reader {
 			r.onGrid = r.onGrid && s.window.OnGrid(g)
 		}
 	}
-	return r
+	return r.read
 }
 
 func attestOverBudget(_ context.Context, _ *partial.Table, _ *store.Shard, a *shardapi.Attest) (scan.Cost, error) {
@@ -88,15 +71,6 @@ func attestOverBudget(_ context.Context, _ *partial.Table, _ *store.Shard, a *sh
 	a.From = 1
 	a.To = 0
 	return scan.Cost{}, nil
-}
-
-// readEither turns to the former summary on a shard that is not covered, since such a read has added nothing to t.
-func (r *reader) readEither(ctx context.Context, t *partial.Table, sh *store.Shard, a *shardapi.Attest) (scan.Cost, error) {
-	cost, err := r.read(ctx, t, sh, a)
-	if r.former == nil || err != nil || a.Status != shardapi.NotCovered {
-		return cost, err
-	}
-	return r.former.read(ctx, t, sh, a)
 }
 
 func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a *shardapi.Attest) (cost scan.Cost, err error) {
@@ -111,7 +85,6 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 	if a.Status == shardapi.OK && f.spoiled.Load() { // This read may have seen what the panic left.
 		return cost, errSpoiled
 	}
-	a.FormerSums = a.Status == shardapi.OK && r.summary.leaf.PlainSums() && r.leaf.RecordsLoss()
 	if s, now := r.summary, r.summary.clock.Load(); a.Status == shardapi.OK && s.answered.Load() != now { // Many cores read it at once.
 		s.answered.Store(now)
 	}

@@ -101,9 +101,6 @@ func (k *Keeper) listParts(ctx context.Context, w *indexWriter, isLast bool) {
 		}
 		k.workOn(f, sc, func(sc *scratch) {
 			for _, p := range f.snapshot(nil) {
-				if p.summary.replaced.Load() != 0 { // The next process has no use for it.
-					continue
-				}
 				until := int64(forever)
 				if !isLast {
 					until = p.summary.edge() - k.saver.leavesOut

@@ -45,7 +45,7 @@ func (k *Keeper) identityOf(p *part) string {
 	b = p.summary.window.Append(b)
 	b = binary.AppendVarint(b, pane.Start)
 	b = binary.AppendVarint(b, pane.End())
-	if p.summary.leaf.RecordsLoss() {
+	if p.summary.leaf.Op.Adds() { // Sums that were saved at feature level 1 lack this byte, and have another layout.
 		b = wire.AppendBool(b, true)
 	}
 	return string(b)

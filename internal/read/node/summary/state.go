@@ -30,7 +30,6 @@ type state struct {
 	own        *plan.Subset         // of the summaries that can have series on the warm shards; only a tick may use it
 	defs       []*plan.Summary      // what own makes of plan
 	summaries  map[plan.ID]*summary // those with a warm shard here, unless refused
-	former     map[plan.ID]*summary // what some of those have replaced; see former.go
 	refused    map[plan.ID]refusal
 	families   map[string]*family // by metric; for every metric of defs
 	shards     []*shard           // the warm ones, in order
@@ -68,14 +67,13 @@ func (k *Keeper) reconcile() *state {
 	}
 	k.replaying = false
 	shards := k.warmShards(old, m)
-	former := k.formerToKeep(old)
-	budgetActed := len(former) < len(old.former) || k.enforceBudget(old) // The former make room first.
+	budgetActed := k.enforceBudget(old)
 	k.dropSpoiled(old)
 	lost := slices.ContainsFunc(old.feeds, func(f *feed) bool { return f.lost.Load() })
 	holders := holdersAmong(shards)
 	moved := !holders.equal(old.holders)
 	shardsStay := slices.Equal(shards, old.shards) && !moved
-	if p == old.plan && shardsStay && !budgetActed && !lost && m.Level() == old.clusterMap.Level() {
+	if p == old.plan && shardsStay && !budgetActed && !lost {
 		return old
 	}
 	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards, own: old.own, holders: holders}
@@ -84,7 +82,7 @@ func (k *Keeper) reconcile() *state {
 		st.own.Inherit(old.own)
 	}
 	st.defs = st.own.Of(p)
-	k.fill(st, old, former)
+	k.fill(st, old)
 	st.noteCopies(k.seq)
 	for _, sh := range shards {
 		if old.shard(sh.id) != sh {
@@ -160,13 +158,12 @@ func (st *state) subset() *plan.Subset {
 }
 
 // fill gives st its summaries, families and feeds. Whatever it can take from old keeps its coverage.
-func (k *Keeper) fill(st, old *state, former map[plan.ID]*summary) {
+func (k *Keeper) fill(st, old *state) {
 	byMetric := map[string][]*plan.Summary{}
 	for _, def := range st.defs {
 		byMetric[def.Leaf.Metric()] = append(byMetric[def.Leaf.Metric()], def)
 	}
 	st.summaries = make(map[plan.ID]*summary, len(old.summaries))
-	st.former = map[plan.ID]*summary{}
 	st.refused = map[plan.ID]refusal{}
 	st.families = make(map[string]*family, len(byMetric))
 	for metric, defs := range byMetric {
@@ -181,7 +178,7 @@ func (k *Keeper) fill(st, old *state, former map[plan.ID]*summary) {
 		feeds := st.feedsOf(was, shards)
 		var summaries []*summary
 		if len(feeds) > 0 {
-			summaries = k.summariesOf(st, old, former, defs)
+			summaries = k.summariesOf(st, old, defs)
 		}
 		if slices.Equal(summaries, was.summaries) && slices.Equal(feeds, was.feeds) && slices.Equal(shards, was.shards) {
 			st.families[metric] = was
@@ -210,22 +207,15 @@ func (st *state) feedsOf(was *family, shards []cluster.ShardID) (feeds []*feed) 
 }
 
 // summariesOf returns the summaries to keep for defs, by seq, and enters them in st.
-func (k *Keeper) summariesOf(st, old *state, former map[plan.ID]*summary, defs []*plan.Summary) (list []*summary) {
+func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summary) {
 	for _, def := range defs {
 		if e := k.evictions[def.ID]; e.out {
 			st.refused[def.ID] = refusal{overBudget: !e.broken, bytes: e.bytes}
 			continue
 		}
 		s := old.summaries[def.ID]
-		l := def.Leaf.At(st.clusterMap.Level())
 		// An ID is never reused, but the price of being wrong about that would be a wrong answer.
-		same := s != nil && s.leaf.Key() == l.Key() && s.window == def.Window
-		was := former[def.ID]
-		if same && s.leaf.PlainSums() && l.RecordsLoss() {
-			was = s
-			was.replaced.Store(st.clock.Load())
-		}
-		if !same || !s.leaf.AddsLike(l) {
+		if s == nil || s.leaf.Key() != def.Leaf.Key() || s.window != def.Window {
 			program, err := kernel.Compile(def.Leaf)
 			if err != nil {
 				if _, known := old.refused[def.ID]; !known {
@@ -236,7 +226,6 @@ func (k *Keeper) summariesOf(st, old *state, former map[plan.ID]*summary, defs [
 			}
 			k.seq++
 			s = newSummary(def, program)
-			s.leaf = l
 			s.runBytes = runBytesOf(k.cfg.Budget)
 			s.seq = k.seq
 			s.batch = k.batch
@@ -247,9 +236,6 @@ func (k *Keeper) summariesOf(st, old *state, former map[plan.ID]*summary, defs [
 			s.slow = &k.slowTime
 		}
 		st.summaries[def.ID], list = s, append(list, s)
-		if same && was != nil {
-			st.former[def.ID], list = was, append(list, was)
-		}
 	}
 	slices.SortFunc(list, func(a, b *summary) int { return cmp.Compare(a.seq, b.seq) })
 	return list
@@ -260,7 +246,7 @@ func (k *Keeper) publish(old, st *state) {
 	k.state.Store(st)
 	for _, fam := range old.families {
 		for _, s := range fam.summaries {
-			if st.summaries[s.id] != s && st.former[s.id] != s {
+			if st.summaries[s.id] != s {
 				s.gone.Store(true)
 			}
 		}

@@ -66,7 +66,6 @@ type summary struct {
 	gone atomic.Bool
 
 	answered atomic.Int64 // when it last answered a read here, by clock
-	replaced atomic.Int64 // when it became a former summary, or 0
 
 	kind partial.SharedKind // of every series that has been a member
 

@@ -20,7 +20,6 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/scan"
@@ -57,7 +56,6 @@ type world struct {
 func newWorld(tb testing.TB, shards int, cfg Config) *world {
 	w := &world{TB: tb, written: map[string]*promql.Series{}, refs: map[string]batch.Ref{}, floor: never}
 	m := &cluster.Map{Layout: placement.Layout{Shards: shards, Spread: min(shards, 32)}}
-	m.Reached = level.Mended
 	st := storetest.NewStore(tb)
 	for id := range shards {
 		w.shards = append(w.shards, storetest.Open(tb, st, cluster.ShardID(id)))

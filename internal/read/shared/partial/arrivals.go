@@ -56,7 +56,7 @@ type arrivals struct {
 }
 
 func newArrivals(l *leaf.Leaf, g leaf.Grid) arrivals {
-	a := arrivals{op: rowOpOf(l)}
+	a := arrivals{op: rowOpOf(l.Op)}
 	// Pieces with no aggregation must meet in cells, which notice a collision.
 	if n := a.op.width * g.N; l.Op != leaf.None && n > 0 && n <= maxSummedNumbers {
 		a.rowNumbers, a.slabShift = n, bits.Len(uint(len(rowSlab{})/n))-1

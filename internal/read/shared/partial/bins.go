@@ -29,13 +29,13 @@ func (b *Bins) Reset(l *leaf.Leaf, g leaf.Grid, n int) {
 	if n > len(b.places) {
 		b.places = make([]int32, n+n/4)
 	}
-	b.leaf, b.op, b.grid, b.Groups, b.rows = l, rowOpOf(l), g, b.Groups[:0], b.rows[:0]
+	b.leaf, b.op, b.grid, b.Groups, b.rows = l, rowOpOf(l.Op), g, b.Groups[:0], b.rows[:0]
 }
 
 // Add folds in some series. Series i has the values v[i*g.N:][:g.N], and goes to groups[i].
 func (b *Bins) Add(groups []int32, v []float64) {
 	n, size := b.grid.N, int32(b.grid.N*b.op.width)
-	sumsOneStep := b.leaf.Op == leaf.Sum && n == 1 && !b.leaf.PlainSums()
+	sumsOneStep := b.leaf.Op == leaf.Sum && n == 1
 	for i, group := range groups {
 		end := b.places[group]
 		if end == 0 {

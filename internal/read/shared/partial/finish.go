@@ -221,7 +221,7 @@ func (f *finisher) notes(ns notes) error {
 }
 
 func (f *finisher) rows(c *cells) []promql.FPoint {
-	op := rowOpOf(f.leaf)
+	op := rowOpOf(f.leaf.Op)
 	lo, hi := trim(c.rows.v, op.width)
 	if lo == hi {
 		return nil
@@ -230,7 +230,7 @@ func (f *finisher) rows(c *cells) []promql.FPoint {
 	switch t, rows := f.grid.At(c.rows.lo+lo), c.rows.v[lo*op.width:hi*op.width]; {
 	case len(c.objects.v) == 0 && op.width == 1:
 		points = appendPoints(points, t, f.grid.Step, rows, 1, firstNumber)
-	case len(c.objects.v) == 0 && f.leaf.Op == leaf.Sum && !f.leaf.PlainSums():
+	case len(c.objects.v) == 0 && f.leaf.Op == leaf.Sum:
 		points = appendPoints(points, t, f.grid.Step, rows, sumWidth, sumValue)
 	default:
 		points = slices.DeleteFunc(appendPoints(points, t, f.grid.Step, rows, op.width, op.value), func(p promql.FPoint) bool {

@@ -31,7 +31,7 @@ func (c *cells) addInPlace(l *leaf.Leaf, o overlap, s *Steps) bool {
 	if l.Op == leaf.None || len(s.H) > 0 || len(s.notes) > 0 || !o.isRun() {
 		return false
 	}
-	rows, first := rowOpOf(l), o.dst-c.rows.lo
+	rows, first := rowOpOf(l.Op), o.dst-c.rows.lo
 	if rows.width == 0 || first < 0 || (first+o.n)*rows.width > len(c.rows.v) {
 		return false
 	}
@@ -79,7 +79,7 @@ func (c *cells) addFloats(l *leaf.Leaf, o overlap, series labels.Labels, v span[
 		c.noteCollisions(o, v)
 		fallthrough
 	default:
-		op := rowOpOf(l)
+		op := rowOpOf(l.Op)
 		c.combine(op.width, o, v, 1, op.add)
 	}
 }
@@ -137,9 +137,6 @@ func (t *Table) foldGroup(group int, o overlap, src *Table, from int) {
 }
 
 func (t *Table) fold(group int, o overlap, src source) {
-	if src.leaf.PlainSums() && t.leaf.RecordsLoss() {
-		src.cells = src.withRecordOfLoss()
-	}
 	c := t.open(group)
 	if c.foldInPlace(t.leaf, o, src) {
 		return
@@ -158,7 +155,7 @@ func (c *cells) foldInPlace(l *leaf.Leaf, o overlap, src source) bool {
 	if l.Op != src.leaf.Op || len(src.rows.v) == 0 || len(src.notes)+len(src.objects.v) > 0 || !o.isRun() {
 		return false
 	}
-	rows := rowOpOf(l)
+	rows := rowOpOf(l.Op)
 	o = o.trim(src.rows, rows.width)
 	if o.n == 0 {
 		return true
@@ -200,12 +197,9 @@ func (c *cells) fold(l *leaf.Leaf, o overlap, src source) {
 		c.copyRows(sumWidth, o, src.rows)
 		c.mergeObjects(l, o, src)
 	case from == l.Op, isMoments(from) && isMoments(l.Op):
-		if op := rowOpOf(l); op.width > 0 {
+		if op := rowOpOf(l.Op); op.width > 0 {
 			c.combine(op.width, o, src.rows, op.width, op.merge)
 		}
-		c.mergeObjects(l, o, src)
-	case from == leaf.Avg && l.Op == leaf.Sum && l.PlainSums():
-		c.combine(sumWidth, o, src.rows, avgWidth, mergePlainAvgIntoSum)
 		c.mergeObjects(l, o, src)
 	case from == leaf.Avg && l.Op == leaf.Sum:
 		c.combine(sumWidth, o, src.rows, avgWidth, mergeAvgIntoSum)

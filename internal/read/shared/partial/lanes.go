@@ -63,9 +63,9 @@ func (t *Table) AddRows(groups *[lane.Count]int32, series *[lane.Count]labels.La
 	if o.n == 0 {
 		return
 	}
-	op := rowOpOf(t.leaf)
+	op := rowOpOf(t.leaf.Op)
 	inPlace := op.width > 0 && t.leaf.Op != leaf.None && o.isRun()
-	sumsOneStep := t.leaf.Op == leaf.Sum && o.n == 1 && !t.leaf.PlainSums()
+	sumsOneStep := t.leaf.Op == leaf.Sum && o.n == 1
 	columns := r.byLane()
 	for m := r.Mask; m != 0; m &= m - 1 {
 		l := m.First()

@@ -63,7 +63,7 @@ const (
 
 // traitsOf looks at the rows of any aggregation. further says that their values will be added up.
 func traitsOf(l *leaf.Leaf, rows []float64, further bool) (all sumTraits) {
-	if !l.RecordsLoss() {
+	if !l.Op.Adds() {
 		return 0
 	}
 	for w := rowWidth(l.Op); len(rows) >= w; rows = rows[w:] {

@@ -15,7 +15,7 @@ import (
 // rowOverShards deals values to shards, packs each one's rows, and merges those. The vector code must give the same row as the portable.
 func rowOverShards(t *testing.T, r *rand.Rand, op leaf.Op, values []float64) []float64 {
 	const steps = 5
-	rows := usualRowOp(op)
+	rows := rowOpOf(op)
 	all := slices.Repeat([]float64{Absent()}, steps*rows.width)
 	r.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
 	for shard := range slices.Chunk(values, 1+r.IntN(len(values))) {

@@ -109,10 +109,8 @@ func (c *cells) appendRows(b []byte, head int, l *leaf.Leaf) []byte {
 			fill(row, Absent())
 			b[bitmap+i/8] |= 1 << (i % 8)
 			b[head] |= partGaps
-		} else if l.RecordsLoss() {
+		} else if l.Op.Adds() {
 			normalize(row)
-		} else if l.PlainSums() {
-			normalizePlain(row)
 		}
 	}
 	if b[head]&partGaps == 0 {

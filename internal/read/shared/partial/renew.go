@@ -192,7 +192,7 @@ type renewal struct {
 
 func (j *renewal) begin(w *Window, r *Replies, p *Piece) error {
 	d := w.dir
-	*j = renewal{Piece: p, dir: d, op: rowOpOf(d.leaf), first: w.Grid.Search(p.Patch.From), time: w.Grid.Start / stepOf(w.Grid)}
+	*j = renewal{Piece: p, dir: d, op: rowOpOf(d.leaf.Op), first: w.Grid.Search(p.Patch.From), time: w.Grid.Start / stepOf(w.Grid)}
 	j.number = slices.IndexFunc(d.rosters, func(r *roster) bool { return r.id == p.ID })
 	if j.number < 0 {
 		j.number = len(d.rosters)

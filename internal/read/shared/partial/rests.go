@@ -6,8 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-
-	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // restLabel marks the series that has what rounding took from the sums of its group. It is not UTF-8, so no query can name it.
@@ -35,19 +33,16 @@ func restLabels(group labels.Labels) labels.Labels {
 	return labels.NewBuilder(group).Set(restLabel, "1").Labels()
 }
 
-func restValue(l *leaf.Leaf, row []float64) float64 {
-	if l.PlainSums() {
-		return widen(row[0], row[1]).lo
-	}
+func restValue(row []float64) float64 {
 	return widen(row[0], errorOf(row[1])).lo
 }
 
 // finishRests sets v to the rests of some rows of sum, and reports whether any is not 0.
-func finishRests(l *leaf.Leaf, v, rows []float64) (found bool) {
+func finishRests(v, rows []float64) (found bool) {
 	for j := range v {
 		v[j] = Absent()
 		if row := rows[j*sumWidth:]; !IsAbsent(row[0]) {
-			v[j] = restValue(l, row)
+			v[j] = restValue(row)
 			found = found || v[j] != 0
 		}
 	}
@@ -58,7 +53,7 @@ func finishRests(l *leaf.Leaf, v, rows []float64) (found bool) {
 func (f *finisher) appendRests(group labels.Labels, c *cells) error {
 	n := len(c.rows.v) / sumWidth
 	f.values = slices.Grow(f.values[:0], n)[:n]
-	if !finishRests(f.leaf, f.values, c.rows.v) {
+	if !finishRests(f.values, c.rows.v) {
 		return nil
 	}
 	if f.charge != nil {

@@ -12,17 +12,7 @@ type rowOp struct {
 	value func(row []float64) float64
 }
 
-func rowOpOf(l *leaf.Leaf) rowOp {
-	switch {
-	case !l.PlainSums():
-		return usualRowOp(l.Op)
-	case l.Op == leaf.Sum:
-		return rowOp{sumWidth, addPlainSum, mergePlainSum, plainSumValue}
-	}
-	return rowOp{avgWidth, addPlainAvg, mergePlainAvg, plainAvgValue}
-}
-
-func usualRowOp(op leaf.Op) rowOp {
+func rowOpOf(op leaf.Op) rowOp {
 	switch op {
 	case leaf.None:
 		return rowOp{1, overlay, overlay, firstNumber}
@@ -47,7 +37,7 @@ func usualRowOp(op leaf.Op) rowOp {
 }
 
 // rowWidth is 0 for an op that has no rows.
-func rowWidth(op leaf.Op) int { return usualRowOp(op).width }
+func rowWidth(op leaf.Op) int { return rowOpOf(op).width }
 
 func firstNumber(row []float64) float64 { return row[0] }
 

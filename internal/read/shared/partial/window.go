@@ -118,9 +118,6 @@ func (w *Window) Without(millis int64) *Window {
 	return &short
 }
 
-// Leaf returns what w is of.
-func (w *Window) Leaf() *leaf.Leaf { return w.dir.leaf }
-
 // Patched reports whether any of w's values are from the Window before it. w may be nil.
 func (w *Window) Patched() bool { return w != nil && w.patched }
 
@@ -157,7 +154,7 @@ func (w *Window) GroupNanos() int { return 20 + w.bytes/max(w.groups, 1)/4 }
 // Read finishes the series in [lo, hi). It writes each one's value at every step, or Absent, to what room returns, and then
 // calls f if there is any. room must return Grid.N floats.
 func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.Labels, v []float64)) {
-	d, op := w.dir, rowOpOf(w.dir.leaf)
+	d, op := w.dir, rowOpOf(w.dir.leaf.Op)
 	scratch := make([]float64, 2*op.width*w.Grid.N)
 	sum, more := scratch[:len(scratch)/2], scratch[len(scratch)/2:]
 	d.mu.RLock()
@@ -187,7 +184,7 @@ func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.
 			finishRows(d.leaf, v, rows)
 			f(d.labels[g], v)
 			v = nil
-		case finishRests(d.leaf, v, rows):
+		case finishRests(v, rows):
 			f(restLabels(d.labels[g]), v)
 			v = nil
 		}
@@ -197,9 +194,9 @@ func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.
 
 // finishRows sets v to the values of rows. If those are one wide, they are v.
 func finishRows(of *leaf.Leaf, v, rows []float64) {
-	switch op := rowOpOf(of); {
+	switch op := rowOpOf(of.Op); {
 	case op.width == 1:
-	case of.Op == leaf.Sum && !of.PlainSums():
+	case of.Op == leaf.Sum:
 		for j, row := range pairsOf(rows)[:len(v)] {
 			v[j] = row[0]
 			if !IsAbsent(row[0]) {

@@ -32,7 +32,7 @@ type Read struct {
 	Use     leaf.Use       // if set, groups are hoped to lie whole here; never with the last three
 	// ByNews says that the asker holds the epoch of each position against the news, so peers need not confirm the read.
 	ByNews bool
-	// Floor, unless it is 0, is the time before which samples are past the tenant's retention. It needs level.Mended. A summary then answers only an instant.
+	// Floor, unless it is 0, is the time before which samples are past the tenant's retention. A summary then answers only an instant.
 	Floor int64
 }
 
@@ -69,5 +69,4 @@ type Answer struct {
 	Suspects        suspect.List    // among the series of the shards whose status is OK, in the read's Cover
 	Grids           []*cluster.Grid // from the shards whose status is Moved
 	Uptime          Uptime          // if the Oldest of a shard, or a piece, relies on the read's positions
-	FormerSums      bool            // The read asked for a record of loss, and some sums were made with none.
 }

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -108,7 +107,7 @@ func (rd *Read) append(b []byte) []byte {
 	b = rd.Pins.append(b, readPin)
 	b = readByNews.AppendBool(b, rd.ByNews)
 	b = readFloor.AppendInt(b, rd.Floor)
-	return readLoss.AppendBool(b, rd.Leaf.RecordsLoss())
+	return readLoss.AppendBool(b, rd.Leaf.Op.Adds())
 }
 
 func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
@@ -119,7 +118,7 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 	rd.Cover = leaf.ReadGrid(d.Reader)
 	rd.Shards = list(d, func() Ask { return Ask{ID: d.shard(), Since: cluster.ReadPosition(d.Reader)} })
 	rd.Age = d.microseconds()
-	addsAt := level.Mended - 1
+	recordsLoss := false
 	for f := range d.Fields() {
 		switch f {
 		case readSummary:
@@ -135,9 +134,7 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 		case readFloor:
 			rd.Floor = d.Varint()
 		case readLoss:
-			if d.Bool() {
-				addsAt = level.Mended
-			}
+			recordsLoss = d.Bool()
 		case readByNews:
 			rd.ByNews = d.Bool()
 		case readUse:
@@ -146,8 +143,8 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 			d.Skip(f)
 		}
 	}
-	if rd.Leaf != nil {
-		rd.Leaf = rd.Leaf.At(addsAt)
+	if rd.Leaf != nil && rd.Leaf.Op.Adds() && !recordsLoss { // The asker would take the record of lost digits for a rounding error.
+		d.Failf("a read asks for the sums of feature level 1")
 	}
 	switch {
 	case rd.Kept != nil && rd.Join != nil:
@@ -260,7 +257,6 @@ func (a *Answer) append(b []byte) []byte {
 		piece := &a.Pieces[i]
 		b = answerPiece.AppendLarge(b, len(piece.Known)+len(piece.Table), piece.Append)
 	}
-	b = answerFormer.AppendBool(b, a.FormerSums)
 	b = a.Uptime.append(b, answerUptime)
 	return appendGrids(b, answerGrid, a.Grids)
 }
@@ -283,8 +279,8 @@ func (a *Answer) decode(d decoder) {
 			a.Grids = append(a.Grids, cluster.ReadGrid(d.Reader))
 		case answerUptime:
 			a.Uptime = Uptime(d.Uvarint())
-		case answerFormer:
-			a.FormerSums = d.Bool()
+		case answerFormer: // 0.5.0 sends it for a while after its own upgrade. Its sums are valid all the same.
+			d.Bool()
 		case answerSpans:
 			a.Spans = d.Rest()
 		case answerPiece:

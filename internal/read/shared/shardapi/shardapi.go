@@ -69,8 +69,6 @@ type Attest struct {
 	// that it answers on this replica. From > To if there are none. They are set
 	// for a summary read whose status is OK or NotCovered.
 	From, To int64
-	// FormerSums says that a summary of an earlier feature level answered. It travels only as Answer.FormerSums.
-	FormerSums bool
 }
 
 func appendAttests(b []byte, as []Attest) []byte {
