@@ -81,7 +81,7 @@ func TestARestoreKeepsGuessedEnds(t *testing.T) {
 func TestABackupOfAnUpgradedClusterKeepsTheReplicasOfItsImports(t *testing.T) {
 	rig.Parallel(t)
 	dir, _ := unpack(t, "testdata/v3.zip")
-	from, to := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever), smallCluster(t)
+	from, to := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever, raiseLevel), smallCluster(t)
 	saved := backUp(from.Client)
 	for range 2 {
 		load(to, 0, "restore", saved)

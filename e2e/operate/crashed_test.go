@@ -84,7 +84,7 @@ func TestAClusterThatHistogramsCrashedStarts(t *testing.T) {
 	defer archive.Close()
 	dir, saved := t.TempDir(), filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.CopyFS(dir, archive))
-	c := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever)
+	c := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever, raiseLevel)
 	checkTroublemakers(c.Client)
 	for _, metric := range []string{"spans", "threshold"} {
 		c.Await("summary", crashedSum(metric))

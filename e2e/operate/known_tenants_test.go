@@ -71,18 +71,6 @@ func TestKnownATenantsOwnLoadsOfHistoryPassItsQuota(t *testing.T) {
 	knownbug.Open(t, "history-passes-the-quota", errorIf(reply.Code == http.StatusNoContent, "2,000 present series got in under a quota of 10"))
 }
 
-func TestKnownLateSeriesPassTheQuotaUntilTheUpgradeIsFinal(t *testing.T) {
-	rig.Parallel(t)
-	dir, _ := unpack(t, "testdata/v4.zip")
-	c := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever)
-	require.Zero(t, c.Run("tenants", "set", "shop", "--series", "20").Code)
-	shop, now := c.Of("shop"), rig.Now(second)
-	require.Equal(t, http.StatusBadRequest, finalReply(shop, scrapeOfPods([]int{0, 1}, now+5*rig.Minute, 1)).Code)
-	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{2}, now-rig.Minute, 1)).Code, "it fitted at its own time")
-	reply := finalReply(shop, scrapeOfPods([]int{3}, now-rig.Minute, 1))
-	knownbug.Open(t, "quota-sends-times-at-level-1", errorIf(reply.Code == http.StatusNoContent, "40 series of one time got in under a quota of 20"))
-}
-
 // Pod 0 has had its last scrape. Prometheus sends its stale markers two intervals later.
 func TestKnownATargetThatHasJustGoneLeavesNoRoomForAnothersGrowth(t *testing.T) {
 	rig.Parallel(t)

@@ -28,7 +28,9 @@ const (
 	// A fixture has variety from fixtureStart to fixtureEnd, and that after fixtureTail is only in the nodes' logs.
 	fixtureStart            = 1_700_000_010_000
 	fixtureTail, fixtureEnd = fixtureStart + hour, fixtureStart + hour + 10*minute
-	pinnedExpr              = `sum by (job) (rate(requests_total[5m]))`
+	// raiseLevel lets this release open the folders of releases before 0.5.0.
+	raiseLevel = "--raise-level=2"
+	pinnedExpr = `sum by (job) (rate(requests_total[5m]))`
 )
 
 // fixtureFacts is what a fixture records besides the cluster and the backup.
@@ -54,7 +56,7 @@ func TestStoredFolders(t *testing.T) {
 		t.Run(filepath.Base(path)+"/cluster", func(t *testing.T) {
 			rig.Parallel(t)
 			dir, facts := unpack(t, path)
-			c := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever)
+			c := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever, raiseLevel)
 			facts.check(c.Client)
 			require.Equal(t, facts.Cluster, c.Status().Cluster)
 			require.GreaterOrEqual(t, c.Plan().Version, facts.PlanVersion)

@@ -167,16 +167,20 @@ func (l *load) requireNoWayBack(older string) {
 		require.Contains(l.T, failureOf(l.T, older, p), "`tidemark upgrade finalize` has raised "+p.Dir)
 		require.Equal(l.T, before, readFolder(l.T, p.Dir))
 	}
-	// A folder that has lost its record is still refused, by what is in it.
+	// A folder that has lost both of its records is still refused, by what is in it.
 	node := l.Nodes[0]
 	record := filepath.Join(node.Dir, "level")
+	sound := readFolder(l.T, node.Dir)[record]
 	require.NoError(l.T, os.Remove(record))
+	require.NoError(l.T, os.WriteFile(record+".copy", nil, 0o600))
 	require.Contains(l.T, failureOf(l.T, older, node), "a later release wrote it, with a feature level")
 	if *previous == "" {
 		requireCountedWrites(l.T, node)
 	}
 	l.start(machine)
-	require.FileExists(l.T, record)
+	mended, err := os.ReadFile(record)
+	require.NoError(l.T, err)
+	require.Equal(l.T, sound, mended)
 
 	late, err := l.Add("node")
 	require.NoError(l.T, err)

@@ -116,6 +116,7 @@ func upgrade(c *rig.Cluster) {
 	for _, p := range c.All() {
 		p.ExitCode()
 		p.Args[0] = rig.Program()
+		p.Args = append(p.Args, "--raise-level=2")
 	}
 	c.Restart(c.All()...)
 	require.Zero(c.T, c.Run("upgrade", "finalize").Code)

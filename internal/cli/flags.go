@@ -52,6 +52,7 @@ type memberFlags struct {
 	LogLevel      slog.Level `default:"info" help:"debug, info, warn or error."`
 	Realm         string     `hidden:"" help:"Talk to no member that has another realm."`
 	accessFlags
+	upgradeFlags
 	lifeline
 }
 
@@ -91,7 +92,7 @@ func (f memberFlags) start(c console) (context.Context, process.Config, error) {
 	signal.Ignore(syscall.SIGPIPE) // or the member would die at its next line, once the reader of its log has gone
 	cfg := process.Config{
 		ID: f.ID, Dir: f.Data, ClusterListen: f.ClusterListen, Advertise: f.Advertise, Secret: f.Secret, HTTP: f.http(f.Listen), Memory: memory,
-		Realm: f.Realm, Logger: slog.New(slog.NewTextHandler(c.err, &slog.HandlerOptions{Level: f.LogLevel})),
+		Realm: f.Realm, RaiseLevel: f.RaiseLevel, Logger: slog.New(slog.NewTextHandler(c.err, &slog.HandlerOptions{Level: f.LogLevel})),
 	}
 	if err := cfg.Validate(); err != nil {
 		return nil, cfg, fault.Invalid("%w", err)

@@ -42,6 +42,7 @@ type upCmd struct {
 	nodeFlags
 	gatewayFlags
 	accessFlags
+	upgradeFlags
 	lifeline
 
 	program, host, realm string
@@ -94,6 +95,9 @@ func (cmd *upCmd) Run(c console) (err error) {
 		defer os.RemoveAll(cmd.Data)
 	}
 	cmd.Data = cmp.Or(cmd.Data, "tidemark-data")
+	if err := cmd.checkLevel(); err != nil {
+		return err
+	}
 	return local.Run(cmd.hold(c), local.Config{
 		Dir: cmd.Data, Counts: local.Counts{Nodes: int(cmd.Nodes), Gateways: int(cmd.Gateways), Controllers: cmd.Controllers},
 		GatewayPort: cmd.port, Command: cmd.command, Ready: cmd.ready, Out: c.out,
@@ -113,6 +117,21 @@ func (cmd *upCmd) Run(c console) (err error) {
 			return nil
 		},
 	})
+}
+
+// checkLevel fails if no controller would open its folder, before anything is written to the cluster's.
+func (cmd *upCmd) checkLevel() (err error) {
+	entries, _ := os.ReadDir(cmd.Data) // local.Run reports a folder that it cannot read.
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), string(cluster.Controller)+"-") {
+			continue
+		}
+		err = process.Config{Dir: filepath.Join(cmd.Data, entry.Name()), RaiseLevel: cmd.RaiseLevel}.CheckFolder()
+		if err == nil {
+			break
+		}
+	}
+	return err
 }
 
 func (cmd *upCmd) gatewayAddress(i int) string {
@@ -193,6 +212,9 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 	}
 	args := []string{string(s.Role), "--supervised", "--id", string(s.ID), "--data", filepath.Join(cmd.Data, string(s.ID)),
 		"--cluster-listen", s.Address, "--realm", cmd.realm, "--log-level", cmd.LogLevel.String()}
+	if cmd.RaiseLevel != 0 {
+		args = append(args, "--raise-level", fmt.Sprint(cmd.RaiseLevel))
+	}
 	if cmd.TLSCert != "" {
 		args = append(args, "--tls-cert", cmd.TLSCert, "--tls-key", cmd.TLSKey)
 	}

@@ -2,7 +2,7 @@ package cli
 
 import (
 	"cmp"
-	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -11,6 +11,11 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
 )
+
+// upgradeFlags are those of every role, and of `up`.
+type upgradeFlags struct {
+	RaiseLevel level.Level `placeholder:"2" help:"Raise a data folder of 0.4.0 or earlier, or of a 0.5.0 that was never finalized, to feature level 2. Stop every member first. It cannot be undone."`
+}
 
 type upgradeCmd struct {
 	remote
@@ -62,7 +67,7 @@ func (cmd upgradeCmd) report(c console, method, path string) error {
 		return fault.Refused("this gateway has not joined a cluster yet; see `tidemark status`")
 	}
 	if st.Reached == 0 {
-		return errors.New("this cluster runs 0.3.0 or earlier; stop every member, and then start them all with the new release")
+		return fmt.Errorf("this cluster runs 0.3.0 or earlier. %s", level.HowToReachOldest())
 	}
 	rep := upgradeOf(st)
 	return cmd.print(c, rep, rep.print)
@@ -103,8 +108,8 @@ func (rep upgradeReport) print(s *sheet) {
 	case upgradeFinalizing:
 		s.line("It goes to level %d once every folder has that level. Start, upgrade or decommission the members that lack it.", rep.NewestLevel)
 	case upgradeRolling:
-		if slices.ContainsFunc(rep.Members, func(mb upgradeMember) bool { return mb.NewestLevel == 0 }) {
-			s.line("Members of 0.3.0 or earlier cannot join, and the others cannot go back. Start them with the new release.")
+		if slices.ContainsFunc(rep.Members, func(mb upgradeMember) bool { return mb.NewestLevel < rep.Level }) {
+			s.line("Members that lack that level cannot join, and the others cannot go back. Start them with the new release and --raise-level=%d.", level.Oldest)
 		} else {
 			s.line("Its members run different releases. Upgrade the rest, or take the upgraded ones back.")
 		}

@@ -4,7 +4,7 @@ import "harborline.example/tidemark/internal/level"
 
 // Levels is how far a cluster is in an upgrade. Neither level ever falls.
 type Levels struct {
-	// Reached is recorded in every member's folder. It is 0 in a map of a release up to 0.3.0, so read it through Level.
+	// Reached is recorded in every member's folder. A map that an old release stored has less than level.Oldest, so read it through Level.
 	Reached level.Level `json:"level,omitempty"`
 	// Target is what members are to record. `tidemark upgrade finalize` raises it.
 	Target level.Level `json:"target_level,omitempty"`

@@ -4,13 +4,18 @@
 // more. Two invariants make an upgrade safe at every moment:
 //
 //  1. The cluster's level rises only once every member's folder records the new level.
-//  2. A release opens no folder, takes no map and talks to no peer that is at a level above Newest.
+//  2. A release opens no folder, takes no map and talks to no peer that is at a level above Newest. Below Oldest it talks to
+//     no peer either, and opens a folder only when an operator raises it.
 //
 // So a member whose folder opens under the previous release holds nothing that this release cannot read.
 // CONTRIBUTING.md says how to add a level.
 package level
 
-import "harborline.example/tidemark/internal/wire"
+import (
+	"fmt"
+
+	"harborline.example/tidemark/internal/wire"
+)
 
 // A Level names a set of methods, required fields, kinds of log entries and file sections.
 type Level uint32
@@ -26,9 +31,15 @@ const (
 
 // This release can work in a cluster at any level from Oldest to Newest. It reads the stored data of all earlier levels too.
 const (
-	Oldest = Tagged
+	Oldest = Mended
 	Newest = Grown
 )
+
+// HowToReachOldest tells an operator what to do about a cluster below Oldest.
+func HowToReachOldest() string {
+	return fmt.Sprintf("To upgrade with no outage, run 0.5.0 on every member and `tidemark upgrade finalize` first. "+
+		"Or stop every member, and start each once with --raise-level=%d, which cannot be undone", Oldest)
+}
 
 // Check fails with wire.ErrVersion if only a later release can work at l.
 func (l Level) Check() error {

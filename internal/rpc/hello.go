@@ -37,6 +37,11 @@ func (l levels) serves(peer levels) bool {
 	return l.oldest <= peer.current && peer.current <= l.newest
 }
 
+// isTooOldFor reports whether a member that has seen no map has found a cluster below the levels of its release.
+func (l levels) isTooOldFor(joiner levels) bool {
+	return joiner.current == 0 && l.current != 0 && l.current < joiner.oldest
+}
+
 func (l levels) String() string {
 	text := fmt.Sprintf("has feature levels %d to %d", l.oldest, l.newest)
 	if l.current != 0 {
@@ -99,6 +104,9 @@ func readHello(conn *bufio.Reader, own levels) (h hello, err error) {
 	}
 	if err := r.Err(); err != nil {
 		return h, fmt.Errorf("%w: %w", errOtherBuild, err)
+	}
+	if h.isTooOldFor(own) {
+		return h, fmt.Errorf("%w: it %v, and this one %v. %s", errOtherBuild, h.levels, own, level.HowToReachOldest())
 	}
 	if !own.serves(h.levels) || !h.serves(own) {
 		return h, fmt.Errorf("%w: it %v, and this one %v", errOtherBuild, h.levels, own)

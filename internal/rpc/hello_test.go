@@ -72,7 +72,7 @@ func TestEachSideMustHaveTheLevelThatTheOtherIsAt(t *testing.T) {
 
 func TestAnOpenConnectionEndsOnceTheLevelHasPassedItsPeer(t *testing.T) {
 	for _, callerRises := range []bool{false, true} {
-		tracker, err := level.Open(t.TempDir())
+		tracker, err := level.Open(t.TempDir(), true)
 		require.NoError(t, err)
 		s, p := pair(t, nil, nil)
 		if callerRises {

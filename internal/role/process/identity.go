@@ -76,6 +76,16 @@ func readIdentity(path string) (identity, error) {
 	return stored, nil
 }
 
+// hasIdentity reports whether a member of any release has used a folder.
+func hasIdentity(dir string) bool {
+	for _, name := range []string{identityFile, identityFile + ".copy"} {
+		if _, err := os.Stat(filepath.Join(dir, name)); !errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+	}
+	return false
+}
+
 // settleIdentity takes the member's id from its folder, or records it there. One member's data under another's id would be served
 // as that other's. No peer can repair the file, so it is kept twice.
 func (p *Process) settleIdentity() error {

@@ -35,7 +35,8 @@ type Config struct {
 	ClusterListen string
 	Advertise     string // by default ClusterListen, with the host's name in place of a wildcard
 	Secret        string
-	Realm         string // see rpc.JoinRealm
+	Realm         string      // see rpc.JoinRealm
+	RaiseLevel    level.Level // an operator's word that a folder below this level may be raised to it
 	HTTP          HTTPConfig
 	Memory        int64 // bytes
 	Logger        *slog.Logger
@@ -158,12 +159,20 @@ func (p *Process) claimFolder() error {
 		return fmt.Errorf("%s is in use by another process: %w", p.Dir, err)
 	}
 	p.closers = slices.Insert(p.closers, 0, lock.Release)
-	if p.Level, err = level.Open(p.Dir); err != nil {
+	if p.Level, err = level.Open(p.Dir, p.mayRaiseLevel()); err != nil {
 		return err
 	}
 	p.Server.SetLevel(p.Level)
 	p.Pool.SetLevel(p.Level)
 	return p.settleIdentity()
+}
+
+// CheckFolder fails if the feature level of the data folder is why Open would. It writes nothing.
+func (cfg Config) CheckFolder() error { return level.Check(cfg.Dir, cfg.mayRaiseLevel()) }
+
+// mayRaiseLevel takes only the flag of this release, so one that is left in place does not raise the level at the next upgrade.
+func (cfg Config) mayRaiseLevel() bool {
+	return cfg.RaiseLevel == level.Oldest || !hasIdentity(cfg.Dir)
 }
 
 // Join starts the membership of a node or a gateway.

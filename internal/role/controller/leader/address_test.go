@@ -168,7 +168,7 @@ func TestKnownCopiesOfAllRunningNodesPassForAMove(t *testing.T) {
 
 func TestARequestForANewPlaceVouchesForNoLog(t *testing.T) {
 	f := cutOff(t, 3)
-	gateway := cluster.Member{ID: "g", Role: cluster.Gateway, Address: "g:1"}
+	gateway := cluster.Member{ID: "g", Role: cluster.Gateway, Address: "g:1", Build: oldest}
 	f.Beat(f.now, controlapi.Beat{From: controlapi.From{ID: "g"}, Member: gateway})
 	f.round()
 	f.down["n0000"], f.down["n0001"], f.down["n0002"] = true, true, true

@@ -55,7 +55,7 @@ func TestStatusNamesWrongClocks(t *testing.T) {
 		for i, id := range w.ids {
 			w.Beat(w.now, controlapi.Beat{
 				From: controlapi.From{ID: id, Have: w.have[id]}, Joined: true, Clock: 1e12 + errors[i].Milliseconds(),
-				Member: cluster.Member{ID: id, Role: cluster.Node, Address: string(id) + ":1"},
+				Member: cluster.Member{ID: id, Role: cluster.Node, Address: string(id) + ":1", Build: oldest},
 			})
 		}
 		return w.Status(w.now)

@@ -29,7 +29,7 @@ func TestAHaltedPushLeavesAllNodesWithOneMap(t *testing.T) {
 		before := w.log.Map.Version
 		w.Beat(w.now, controlapi.Beat{
 			From:   controlapi.From{ID: gateway, Have: w.log.Stamp()},
-			Member: cluster.Member{ID: gateway, Role: cluster.Gateway, Address: string(gateway) + ":1"},
+			Member: cluster.Member{ID: gateway, Role: cluster.Gateway, Address: string(gateway) + ":1", Build: oldest},
 		})
 		w.round()
 		require.Greater(t, w.log.Map.Version, before)

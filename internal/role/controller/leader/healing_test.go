@@ -156,7 +156,7 @@ func TestANodeThatWasRebuiltCanStillBeDecommissioned(t *testing.T) {
 	require.ErrorContains(t, f.decommission("typo"), "there is no node")
 	require.NoError(t, f.decommission("n0000"))
 	_, err := f.Admit(controlapi.Beat{
-		From: controlapi.From{ID: "n0000", Have: f.have["n0000"]}, Member: cluster.Member{ID: "n0000", Role: cluster.Node, Address: "n0000:1"},
+		From: controlapi.From{ID: "n0000", Have: f.have["n0000"]}, Member: cluster.Member{ID: "n0000", Role: cluster.Node, Address: "n0000:1", Build: oldest},
 	})
 	require.ErrorContains(t, err, cluster.Decommissioned("n0000"))
 }

@@ -196,7 +196,7 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 	}
 	l.term.Claim(d.next, d.old == nil, l.cfg.Random())
 	if d.old != nil {
-		leaveUntagged(l.nodesClock.correct(now), d.next, self.NewestLevel)
+		noteUntagged(l.nodesClock.correct(now), d.next)
 	}
 	for i, edit := range edits {
 		results[i] = edit(l, d.next)

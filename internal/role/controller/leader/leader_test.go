@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/adopt"
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -21,6 +22,9 @@ import (
 )
 
 const rebuildAfter = 3 * time.Minute
+
+// oldest is the build of a member that can just join a new cluster.
+var oldest = cluster.Build{NewestLevel: level.Oldest}
 
 // world is a leader and its log on a fake clock. Each member that is up beats once a second, and takes what it is given.
 type world struct {
@@ -70,7 +74,7 @@ func (w *world) commit(u feed.Update) {
 func (w *world) beat(id cluster.ID) (controlapi.BeatReply, leader.Parcel) {
 	b := controlapi.Beat{
 		From: controlapi.From{ID: id, Have: w.have[id]}, Joined: true, Clock: 1e12, Applied: w.have[id].Plan,
-		Member: cluster.Member{ID: id, Role: cluster.Node, Address: string(id) + ":1"},
+		Member: cluster.Member{ID: id, Role: cluster.Node, Address: string(id) + ":1", Build: oldest},
 	}
 	b.Fences = w.fences[id]
 	if w.tune != nil {

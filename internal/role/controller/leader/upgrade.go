@@ -57,17 +57,18 @@ func nameMembers(m *cluster.Map, match func(cluster.Member) bool) string {
 	return strings.Join(ids, ", ")
 }
 
-// leaveUntagged moves a map that only releases up to 0.3.0 have written to a level. There is no way back to those, and none of their
-// members can take part, so nothing has to be waited for.
-func leaveUntagged(now time.Time, m *cluster.Map, to level.Level) {
-	if m.Reached == 0 && to > 0 && nameMembers(m, func(mb cluster.Member) bool { return mb.NewestLevel > 0 }) == "" {
-		m.Levels = cluster.Levels{Reached: to, Target: to, Upgraded: now.UnixMilli()}
+// noteUntagged sets Upgraded in a map that only releases up to 0.3.0 have written.
+func noteUntagged(now time.Time, m *cluster.Map) {
+	if m.Reached == 0 && nameMembers(m, func(mb cluster.Member) bool { return mb.NewestLevel > 0 }) == "" {
+		m.Upgraded = now.UnixMilli()
 	}
 }
 
 // raiseLevel moves a map to the highest level that every member's folder records. A member that is down counts with what it last said.
 // A new cluster has no release to go back to, so it begins at the highest level that all of its members have.
 func raiseLevel(m *cluster.Map, isNew bool) {
+	// A map below level.Oldest is in a folder that an operator has raised. A member that is still down must be raised too before it can join.
+	m.Reached = m.Level()
 	var levels []level.Level
 	for _, mb := range m.Members {
 		switch {

@@ -49,12 +49,13 @@ func TestTheLevelRisesOnlyOnceEveryFolderRecordsIt(t *testing.T) {
 	require.Equal(t, next, cluster.Merge(before, m).Level())
 }
 
-func TestOnlyAClusterWithNoWayBackIsFinalizedByItself(t *testing.T) {
-	m := &cluster.Map{Members: map[cluster.ID]cluster.Member{"down": {}, "up": {Build: cluster.Build{NewestLevel: level.Tagged}}}}
-	leaveUntagged(time.UnixMilli(7), m, level.Newest)
-	require.Zero(t, m.Levels, "0.4.0 has run here")
-	m.Members["up"] = cluster.Member{}
-	leaveUntagged(time.UnixMilli(8), m, level.Newest)
-	leaveUntagged(time.UnixMilli(9), m, level.Newest)
-	require.Equal(t, cluster.Levels{Reached: level.Newest, Target: level.Newest, Upgraded: 8}, m.Levels)
+func TestARaisedClusterGoesOnlyToTheOldestLevel(t *testing.T) {
+	for newest, upgraded := range map[level.Level]int64{0: 7, level.Tagged: 0} {
+		m := &cluster.Map{Members: map[cluster.ID]cluster.Member{"down": {}, "up": {Build: cluster.Build{NewestLevel: newest}}}}
+		for now := int64(7); now < 9; now++ {
+			noteUntagged(time.UnixMilli(now), m)
+			raiseLevel(m, false)
+		}
+		require.Equal(t, cluster.Levels{Reached: level.Oldest, Target: level.Oldest, Upgraded: upgraded}, m.Levels)
+	}
 }

@@ -35,10 +35,11 @@ func TestTheFloorMakesUpForLostTimeOnlyIfTheSendersAgree(t *testing.T) {
 
 func TestAnUpgradeIsDatedByTheNodes(t *testing.T) {
 	w := newWorld(t, 3)
-	require.NoError(t, w.round(func(_ *leader.Leader, m *cluster.Map) error {
-		m.Levels = cluster.Levels{}
-		return nil
-	})[0])
+	w.log.Map.Levels = cluster.Levels{} // as 0.3.0 left the map
+	for id, mb := range w.log.Map.Members {
+		mb.Build = cluster.Build{}
+		w.log.Map.Members[id] = mb
+	}
 	w.now = w.now.Add(48 * time.Hour)
 	w.Leader = leader.New(leader.Config{
 		Self: cluster.Member{ID: "c", Role: cluster.Controller, Build: cluster.Build{NewestLevel: level.Newest}}, RebuildAfter: rebuildAfter, Random: func() uint64 { return 1 },
