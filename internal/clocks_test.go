@@ -28,7 +28,7 @@ func datings() map[string][]string {
 			"write/otlp mendClaims", "store/claims Forgotten",
 		},
 		"the time is the one that most nodes agree on": {
-			"bucket summarize", "bucket/uploader now", "register Next", "role/controller/leader leaveUntagged",
+			"bucket summarize", "bucket/uploader now", "register Next", "role/controller/leader noteUntagged",
 			"tenant/limit Floor",
 		},
 		"it compares a clock with the others": {
