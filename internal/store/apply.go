@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
@@ -88,6 +89,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 		sh.applyExemplars(b)
 		res.Unlisted = b.Stamped && sh.listing == batch.Unlisted
 	}
+	sh.recount(time.UnixMilli(sh.arrivals.now))
 	return sh.wrap(sh.err)
 }
 
@@ -168,7 +170,8 @@ func (sh *Shard) mayAppend(t int64) bool {
 // sibling that had the same beat then needs nothing but the new one. Whatever is added here must keep that true.
 func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histogram.FloatHistogram) (shared bool) {
 	s.idle = 0
-	if s.staysSteady(t) { // Nearly all do, and the rest of this function then comes to the same.
+	isStale := value.IsStaleNaN(v)
+	if s.staysSteady(t) && !isStale { // Nearly all do, and the rest of this function then comes to the same.
 		s.gap = int32(t - s.newest)
 		s.setNewest(t)
 		isBehind := sh.arrivals.note(slot, t, s.gap)
@@ -181,7 +184,11 @@ func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histo
 		sh.noteStreamSample(s, slot, t, v, h, true)
 		return false
 	}
-	return sh.tellAppend(s, slot, t) && !isFirst && !isBehind
+	isRecounted := isStale || s.is(unusual)
+	if isRecounted {
+		sh.touch(slot)
+	}
+	return sh.tellAppend(s, slot, t) && !isFirst && !isBehind && !isRecounted
 }
 
 // advance gives a series a new newest time.

@@ -46,7 +46,10 @@ func (a *arrivals) forget(slot uint32) {
 
 // ForgetArrivals says that the entries so far were not news, as when they are read from the log again.
 func (sh *Shard) ForgetArrivals() {
+	now := time.Now()
 	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	sh.arrivals.heard, sh.arrivals.since = nil, time.Now().UnixMilli()
+	sh.arrivals.heard = nil
+	sh.arrivals.since = now.UnixMilli()
+	sh.mu.Unlock()
+	sh.Review(now)
 }

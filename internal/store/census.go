@@ -63,7 +63,7 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 	for slot, more := 0, true; more; {
 		sh.mu.RLock()
 		for list = list[:0]; slot < len(sh.live.places) && len(list) < run; slot++ {
-			if sh.live.inSlot(uint32(slot)) != nil && sh.counts(uint32(slot)) {
+			if s := sh.live.inSlot(uint32(slot)); s != nil && (!s.is(aStream) || sh.isSurplus(uint32(slot))) {
 				list = append(list, sh.vitals(uint32(slot)))
 			}
 		}
@@ -89,9 +89,6 @@ func (sh *Shard) isSurplus(slot uint32) bool {
 	}
 	return newer >= pairs.FreeStreams
 }
-
-// counts reports whether a live slot counts against the series limit.
-func (sh *Shard) counts(slot uint32) bool { return !sh.live.at(slot).is(aStream) || sh.isSurplus(slot) }
 
 func (sh *Shard) vitals(slot uint32) Vitals {
 	v := sh.timesOf(slot)

@@ -83,6 +83,7 @@ func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seri
 		r.lset = lset
 		slot = sh.enliven(&r, seriesSlot, salt)
 		sh.place(slot, lset, first)
+		sh.touch(slot)
 	}
 	s := sh.live.at(slot)
 	s.idle = 0

@@ -414,6 +414,9 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 			span.MinT = min(span.MinT, s.newest)
 			span.MaxT = s.newest
 		}
+		if !keepsNewest {
+			sh.arrivals.forget(slot)
+		}
 		s.oldest = span.MinT
 		s.newest = span.MaxT
 		s.gap = 0
@@ -424,8 +427,10 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 			s.newest = max(s.newest, tentative.MaxT)
 			sh.reviewExtra(slot)
 		}
+		sh.touch(slot)
 	}
 	sh.chooser.ForgetDeleted(d, r, newest)
+	sh.recount(time.Now())
 	sh.mu.Unlock()
 	if err := sh.removeFiles(old, slices.Concat(files, sh.superseded)); err != nil {
 		sh.store.log.Warn("cannot remove files that a deletion has replaced; the next start will", "shard", sh.id, "err", err)

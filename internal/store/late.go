@@ -114,6 +114,9 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	} else if inserted {
 		sh.legacy.Displace(slot, t)
 		sh.noteLate(slot, t)
+		if s.is(unusual) {
+			sh.touch(slot)
+		}
 	}
 	return cause
 }

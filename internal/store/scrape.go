@@ -1,6 +1,8 @@
 package store
 
 import (
+	"github.com/prometheus/prometheus/model/value"
+
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/head"
 )
@@ -80,12 +82,12 @@ func (l *liveSet) isBeside(ref batch.Ref, s *series) bool {
 }
 
 // follow adds to a scrape the leading floats whose series have the beat that one of its others had before, and gives them
-// that one's new beat. It returns their number.
+// that one's new beat. It returns their number. A stale marker stops it, since that changes the counts.
 func (l *liveSet) follow(floats []batch.Float, scrape *head.Scrape, before, after beat) int {
 	for n := range floats {
 		f := &floats[n]
 		s := l.byRef(f.Ref)
-		if s == nil || !scrape.Takes(&s.buffer, f.T) || s.beat != before {
+		if s == nil || !scrape.Takes(&s.buffer, f.T) || s.beat != before || value.IsStaleNaN(f.V) {
 			return n
 		}
 		s.beat = after

@@ -30,6 +30,7 @@ func applyOneByOne(t *testing.T, sh *Shard, pos cluster.Position, entry []byte, 
 		require.Zero(t, sh.put(res.Resolve(f.Ref), f.T, f.V, nil, &x.stored))
 	}
 	sh.endWrites()
+	sh.recount(time.UnixMilli(now))
 }
 
 // A sibling takes over what noteAppend has done for the one before. All that depends on appends must come out as if it had not.

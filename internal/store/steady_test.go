@@ -9,7 +9,8 @@ import (
 
 func TestASeriesThatStaysSteadyNeedsOnlyItsTimesChanged(t *testing.T) {
 	stayed := 0
-	for all := range 2 * offBeat {
+	for bits := range math.MaxUint8 + 1 {
+		all := traits(bits)
 		for _, gap := range []int32{0, 31, 32, 64, 4000, math.MaxInt32} {
 			for _, change := range []int64{-1 << 32, -126, -125, -124, -2, -1, 0, 1, 2, 124, 125, 1 << 32} {
 				s := series{beat: beat{newest: 1e12, gap: gap, traits: all}}

@@ -217,6 +217,7 @@ func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
 		sh.cancel()
 		return nil, sh.wrap(err)
 	}
+	sh.countAll()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {

@@ -1,0 +1,338 @@
+package store
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/pairs"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// A shard keeps counts of its series by metric and by Group, so that nobody has to walk the series to learn them. Each slot has
+// a standing, and every count is the sum of its series' standings. An entry recounts the series that it begins, ends or brings
+// back. Silence comes with no entry, so Review looks for that in the background.
+//
+// Standings depend on this machine's clock, and are no part of the shard's state.
+
+// standing is the set of counts that a series is in.
+type standing uint8
+
+const (
+	isResident standing = 1 << iota // Count.Resident
+	isCounted                       // Count.Counted
+	isNewborn                       // Count.Newborn
+	isLive                          // MetricCount.Live
+	isActive                        // MetricCount.Active
+	isBehind                        // MetricCount.Behind
+	isOld                           // MetricCount.Old
+
+	// usual is the standing of a series that is being scraped, which only a stale marker or silence can change.
+	usual = isResident | isCounted | isLive | isActive
+)
+
+// has returns 1 or 0.
+func (s standing) has(bit standing) int64 { return int64(min(s&bit, 1)) }
+
+// tally is how one slot is counted.
+type tally struct {
+	weight   uint8 // see Weight. The longest labels weigh 129
+	standing standing
+	touched  bool // it is in counts.touched
+}
+
+// counts is under the shard's mu.
+type counts struct {
+	groups  map[Group]Count
+	counter Counter // or nil
+
+	touched []uint32 // the slots whose standing the entry being applied may have changed
+	changes []Change // that groups and counter have not been given yet
+	late    []Late   // likewise
+}
+
+// MetricCount is what one metric has on a shard. A series whose newest sample a restore or an import has brought is in
+// neither count, and a pair's series counts once.
+type MetricCount struct {
+	Name   string
+	Live   int64 // series in memory
+	Active int64 // those with no stale marker, for which a sample has arrived within three intervals
+	// Review alone keeps these two up to date while a series is active, so that a backlog's samples need no recount.
+	Behind int64 // those of Active whose newest sample is over 5 minutes old
+	Old    int64 // those of Live whose newest sample is over 15 minutes old
+
+	Bytes int64 // its share of the shard's files and of the samples that are in none yet, by series
+}
+
+// EachMetricCount visits the metrics of one tenant or of tenant.All, with those of a tenant together, under the shard's lock.
+func (sh *Shard) EachMetricCount(scope tenant.Scope, visit func(MetricCount)) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	bytes := float64(sh.unflushed)
+	for _, f := range sh.files {
+		bytes += float64(f.Size())
+	}
+	perSeries := bytes / float64(max(len(sh.live.series)-sh.live.streams, 1))
+	for m := range sh.live.metricsIn(scope) {
+		visit(MetricCount{
+			Name: m.name, Live: int64(m.live), Active: int64(m.active), Behind: int64(m.behind), Old: int64(m.old),
+			Bytes: int64(perSeries * float64(len(m.Slots))),
+		})
+	}
+}
+
+// SetCounter gives counter the shard's counts, and from then on their changes. An earlier Counter is told that all series
+// have gone. counter may be nil.
+func (sh *Shard) SetCounter(counter Counter) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	tell := func(to Counter, sign int64) {
+		if to == nil {
+			return
+		}
+		changes := make([]Change, 0, len(sh.counts.groups))
+		for g, count := range sh.counts.groups {
+			changes = append(changes, Change{Group: g, Count: Count{}.Plus(count, sign)})
+		}
+		to(changes, nil)
+	}
+	tell(sh.counts.counter, -1)
+	sh.counts.counter = counter
+	tell(counter, +1)
+}
+
+// touch has a live series recounted at the end of the entry. A stream stands for its series.
+func (sh *Shard) touch(slot uint32) {
+	if sh.live.at(slot).is(aStream) {
+		c := sh.replicas.Find(slot)
+		if c == nil {
+			return
+		}
+		slot = c.Slot()
+	}
+	if t := &sh.live.tallies[slot]; !t.touched {
+		t.touched = true
+		sh.counts.touched = append(sh.counts.touched, slot)
+	}
+}
+
+// recount brings the counts up to date with the touched series.
+func (sh *Shard) recount(now time.Time) {
+	c := &sh.counts
+	for _, slot := range c.touched {
+		if sh.live.inSlot(slot) == nil { // It has retired since.
+			continue
+		}
+		sh.live.tallies[slot].touched = false
+		v := sh.timesOf(slot)
+		isBorn := sh.live.tallies[slot].standing == 0 && !v.isHistory(now)
+		sh.eachStanding(slot, v, now, func(member uint32, to standing) { sh.setStanding(member, to, isBorn) })
+		c.late = sh.appendLate(c.late, slot, v, now)
+	}
+	if len(c.changes)+len(c.late) > 0 {
+		c.publish()
+	}
+	c.touched = nil
+}
+
+func (c *counts) publish() {
+	if c.groups == nil {
+		c.groups = map[Group]Count{}
+	}
+	for _, change := range c.changes {
+		count := c.groups[change.Group].Plus(change.Count, 1)
+		c.groups[change.Group] = count
+		if count == (Count{}) {
+			delete(c.groups, change.Group)
+		}
+	}
+	if c.counter != nil {
+		c.counter(c.changes, c.late)
+	}
+	c.changes = nil
+	c.late = nil
+}
+
+// eachStanding visits a series and its live streams, with the standing that each should have. v is the series' timesOf.
+func (sh *Shard) eachStanding(slot uint32, v Vitals, now time.Time, visit func(uint32, standing)) {
+	visit(slot, v.standing(now))
+	if !sh.live.at(slot).is(replicated) {
+		return
+	}
+	var resident, active int
+	for stream := range sh.replicas.Of(slot).Streams {
+		var to standing
+		resident++
+		if resident > pairs.FreeStreams {
+			to |= isResident
+		}
+		// A replica's former name stops counting sooner than a series, or restarting a pair would triple the count for five minutes.
+		if sh.timesOf(stream).isActive(now) {
+			active++
+			if active > pairs.FreeStreams {
+				to |= isCounted
+			}
+		}
+		visit(stream, to)
+	}
+}
+
+func (v Vitals) standing(now time.Time) standing {
+	s := isResident
+	if !v.Stale && max(v.Newest, v.Heard) >= now.Add(-maxSilence).UnixMilli() {
+		s |= isCounted
+		if v.Oldest == v.Newest {
+			s |= isNewborn
+		}
+	}
+	if v.Loaded {
+		return s
+	}
+	if v.isActive(now) {
+		s |= isActive
+		if v.Newest < now.Add(-maxSilence).UnixMilli() {
+			s |= isBehind
+		}
+	}
+	if v.Newest < now.Add(-retireAfter*MaxSweepEvery).UnixMilli() {
+		s |= isOld
+	}
+	return s | isLive
+}
+
+func (v Vitals) isActive(now time.Time) bool { return !v.Ended(now) || v.Behind(now) }
+
+func (v Vitals) isHistory(now time.Time) bool {
+	return v.Oldest <= v.Newest && batch.Span{Newest: v.Newest, Loaded: v.Loaded}.Historical(now)
+}
+
+// setStanding moves a live slot between counts. The next recount publishes that.
+func (sh *Shard) setStanding(slot uint32, to standing, isBorn bool) {
+	t, s := &sh.live.tallies[slot], sh.live.at(slot)
+	from := t.standing
+	if from == to {
+		return
+	}
+	t.standing = to
+	by := func(bit standing) int64 { return to.has(bit) - from.has(bit) }
+	if !s.is(aStream) {
+		m := sh.live.metrics[s.metric]
+		m.live += int32(by(isLive))
+		m.active += int32(by(isActive))
+		m.behind += int32(by(isBehind))
+		m.old += int32(by(isOld))
+		s.traits &^= unusual
+		if to&^(isBehind|isOld) != usual {
+			s.traits |= unusual
+		}
+	}
+	count := Count{}.Plus(Count{by(isResident), by(isCounted), by(isNewborn)}, int64(t.weight))
+	if count == (Count{}) {
+		return
+	}
+	change, changes := Change{sh.groupAt(slot), count, isBorn}, sh.counts.changes
+	if last := len(changes) - 1; last >= 0 && changes[last].Group == change.Group && changes[last].Born == isBorn {
+		changes[last].Count = changes[last].Plus(count, 1)
+	} else {
+		sh.counts.changes = append(changes, change)
+	}
+}
+
+func (sh *Shard) groupAt(slot uint32) Group {
+	job := sh.live.Value(slot, model.JobLabel)
+	if s := sh.live.at(slot); !s.is(aStream) {
+		return groupOf(sh.live.metrics[s.metric].name, job)
+	}
+	return groupOf(sh.live.Value(slot, model.MetricNameLabel), job)
+}
+
+// appendLate appends a series if it is Late. v is its timesOf.
+func (sh *Shard) appendLate(dst []Late, slot uint32, v Vitals, now time.Time) []Late {
+	if sh.counts.counter == nil || v.Oldest > v.Newest || !v.Ended(now) {
+		return dst
+	}
+	late := Late{Weight: int64(sh.live.tallies[slot].weight), EndsAt: math.MaxInt64, RetiresAt: math.MaxInt64}
+	if endsAt := v.Newest + maxSilence.Milliseconds(); endsAt < now.UnixMilli() && v.standing(now)&isCounted != 0 {
+		late.EndsAt = endsAt
+	}
+	// A series is an excuse only for as long as retiring takes. History always is, since no more gets in while room is short.
+	for _, stay := range v.Stays() {
+		if v.isHistory(now) || max(v.Heard, v.Opened) >= now.Add(-stay).UnixMilli() {
+			late.RetiresAt = v.Newest + stay.Milliseconds()
+			break
+		}
+	}
+	if min(late.EndsAt, late.RetiresAt) >= now.UnixMilli() {
+		return dst
+	}
+	late.Group = sh.groupAt(slot)
+	return append(dst, late)
+}
+
+// reviewRun is how many slots Review looks at under one hold of the shard's lock.
+const reviewRun = 1024
+
+// Review takes the series that have fallen silent out of the counts, and tells the Counter of all that are Late.
+func (sh *Shard) Review(now time.Time) {
+	var changed []uint32
+	var late []Late
+	for from, more := uint32(0), true; more; from += reviewRun {
+		sh.mu.RLock()
+		more = int(from+reviewRun) < len(sh.live.places)
+		changed, late = sh.reviewFrom(from, now, changed[:0], late[:0])
+		if len(late) > 0 {
+			sh.counts.counter(nil, late)
+		}
+		sh.mu.RUnlock()
+		if len(changed) == 0 {
+			continue
+		}
+		sh.mu.Lock()
+		for _, slot := range changed {
+			if sh.live.inSlot(slot) != nil {
+				sh.touch(slot)
+			}
+		}
+		sh.recount(now)
+		sh.mu.Unlock()
+	}
+}
+
+// reviewFrom appends the series of one run whose standing is out of date, and those of the others that are Late.
+func (sh *Shard) reviewFrom(from uint32, now time.Time, changed []uint32, late []Late) ([]uint32, []Late) {
+	nowMillis := now.UnixMilli()
+	for slot := from; slot < min(from+reviewRun, uint32(len(sh.live.places))); slot++ {
+		s := sh.live.inSlot(slot)
+		if s == nil || s.is(aStream) {
+			continue
+		}
+		isPlain := sh.live.tallies[slot].standing == usual && !s.is(replicated)
+		if isPlain && s.newest+silenceOf(s.gap).Milliseconds() >= nowMillis { // nearly all
+			continue
+		}
+		v, isOutdated := sh.timesOf(slot), false
+		sh.eachStanding(slot, v, now, func(member uint32, to standing) {
+			isOutdated = isOutdated || sh.live.tallies[member].standing != to
+		})
+		if isOutdated {
+			changed = append(changed, slot)
+		} else {
+			late = sh.appendLate(late, slot, v, now)
+		}
+	}
+	return changed, late
+}
+
+// countAll gives a shard that is being opened its counts.
+func (sh *Shard) countAll() {
+	now := time.Now()
+	for slot := range sh.live.all {
+		sh.touch(slot)
+		if len(sh.counts.touched) == reviewRun {
+			sh.recount(now)
+		}
+	}
+	sh.recount(now)
+}
