@@ -44,7 +44,7 @@ func datings() map[string][]string {
 			"write/quota Save", "write/quota fitsLater", "write/quota noteEnded",
 		},
 		"it decides when work is done, or in what pieces": {
-			"store keepTails", "store mergeSpan", "store oldSamples", "store sliceEnd",
+			"store keepTails", "store mergeSpan", "store oldSamples", "store/moves sliceEnd",
 			"write/host busyLocked", "write/host reply", "write/route armLocked", "write/route deletePiecemeal",
 			"write/route expire", "write/route submit",
 		},

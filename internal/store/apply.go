@@ -79,9 +79,10 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	case b.Sweep:
 		sh.upkeep(&batch.Upkeep{Floor: b.Floor, Sweep: sh.sweeps + 1})
 	case b.Step != nil:
-		sh.applyStep(b, res)
-	case sh.concernsMoves(b):
-		sh.writeBesideMoves(x, res)
+		sh.mover.ApplyStep(b, res)
+		sh.weighExemplars()
+	case sh.mover.Concerns(b):
+		sh.mover.Write(b, res, func() { sh.write(x, res) })
 	default:
 		sh.write(x, res)
 	}

@@ -91,7 +91,7 @@ func (v *entryView) Has(slot uint32, t int64, f float64, h *histogram.FloatHisto
 
 func (v *entryView) PutMarker(ref batch.Ref, t int64) {
 	v.sh.put(ref, t, math.Float64frombits(value.StaleNaN), nil, v.stored)
-	v.sh.tapSample(ref, t)
+	v.sh.mover.NoteSample(ref, t)
 }
 
 func (v *entryView) AgreedFrom(slot uint32) int64 { return v.sh.agreedFrom(v.sh.live.at(slot)) }

@@ -24,6 +24,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/legacy"
+	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
@@ -63,7 +64,7 @@ func (sh *Shard) PrepareDeletion(ctx context.Context, entry []byte) (found bool,
 		return false, sh.wrap(errors.Join(err, errors.New("the entry is no deletion")))
 	}
 	// While a metric moves, other shards may have its samples, so only the entry's verdict can tell.
-	proceeds := func(d *batch.Deletion) bool { return sh.admitDeletion(d).Verdict == widen.Proceed }
+	proceeds := func(d *batch.Deletion) bool { return moves.AdmitDeletion(sh.Moves(), d).Verdict == widen.Proceed }
 	asSent := *b.Deletion
 	asSent.Selectors = slices.Clone(asSent.Selectors)
 	if !proceeds(b.Deletion) {
@@ -106,7 +107,7 @@ func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 
 func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error) {
 	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
-	isKept := sh.keptForOthers(sh.Moves())
+	isKept := moves.KeptForOthers(sh.Moves(), sh.id)
 	found, paired := map[segment.Key]bool{}, map[segment.Key]bool{} // Hundreds of selectors may overlap.
 	for i := range t.searches {
 		search := &t.searches[i]
@@ -277,7 +278,7 @@ func (sh *Shard) LastDeletion() uint64 {
 func (sh *Shard) LastRemoval() uint64 {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	return max(sh.deletions.last(), sh.moves.droppedAt)
+	return max(sh.deletions.last(), sh.moves.DroppedAt)
 }
 
 // Fence is what an entry's stamp must name for it to take effect.
@@ -294,7 +295,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 	}
 	d, fence := b.Deletion, sh.Fence()
 	if b.Stamped { // Otherwise it has been acknowledged, and is being redone after a loss.
-		a := sh.admitDeletion(d)
+		a := moves.AdmitDeletion(sh.Moves(), d)
 		res.Verdict = a.Verdict
 		res.Grids = a.Grids
 		if a.Verdict != widen.Proceed {
@@ -334,7 +335,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 // deleteBesideSamples applies a deletion to exemplars and to the copies of moves. The caller holds mu.
 func (sh *Shard) deleteBesideSamples(d *batch.Deletion) {
 	sh.deleteExemplars(d)
-	sh.tapDeletion(d)
+	sh.mover.NoteDeletion(d)
 }
 
 // passOver applies an entry that changes nothing.

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/exemplar"
+	"harborline.example/tidemark/internal/store/moves"
 )
 
 // exemplarShare caches Store.ExemplarRoom.
@@ -83,7 +84,7 @@ func (sh *Shard) expireExemplars() {
 }
 
 func (sh *Shard) deleteExemplars(d *batch.Deletion) {
-	t, isKept := sh.store.findings.begin(context.Background(), d.Selectors), sh.keptForOthers(sh.moves.State)
+	t, isKept := sh.store.findings.begin(context.Background(), d.Selectors), moves.KeptForOthers(sh.moves.State, sh.id)
 	sh.exemplars.Delete(d.Selectors, d.MinT, d.MaxT, func(lset labels.Labels) bool {
 		return t.selects(lset) && (!d.OnlyKept || isKept(lset))
 	})

@@ -113,7 +113,7 @@ func (im *Import) aim(st *state) {
 			im.miss(d)
 		}
 	}
-	im.deleted, im.deletions = max(st.deletions.last(), st.moves.droppedAt), st.deletions
+	im.deleted, im.deletions = max(st.deletions.last(), st.moves.DroppedAt), st.deletions
 	for i := range im.gaps {
 		im.gaps[i].index = min(im.gaps[i].index, agreed)
 	}

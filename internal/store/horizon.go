@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/store/claims"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/evidence"
+	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 )
@@ -123,8 +124,8 @@ func decodeSamples(b *batch.Batch, entry []byte) bool {
 	if b.Step == nil {
 		return true
 	}
-	l, err := decodeLoad(b.Step.Samples)
-	return err == nil && l.decodeEntry(b) == nil
+	l, err := moves.DecodeLoad(b.Step.Samples)
+	return err == nil && l.DecodeEntry(b) == nil
 }
 
 // oldSamples returns by series the times in a batch that are before the horizon, or may be so when it is applied.

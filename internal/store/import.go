@@ -252,7 +252,7 @@ func (im *Import) moveIn(staged *Shard) error {
 		return err
 	}
 	staged.deletions = im.deletions
-	staged.moves.droppedAt = im.deleted
+	staged.moves.DroppedAt = im.deleted
 	if err := staged.publish(im.state, im.files); err != nil {
 		return err
 	}

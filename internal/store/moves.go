@@ -1,49 +1,28 @@
 package store
 
 import (
+	"context"
+	"errors"
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/exemplar"
+	"harborline.example/tidemark/internal/native"
+	"harborline.example/tidemark/internal/store/legacy"
+	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/wire"
 )
 
-// The moves*.go files connect package widen to a shard. This one applies a move's steps, and asks the state about each request.
-// moves_copy.go and moves_tap.go read a source, moves_load.go writes a target, and moves_drop.go removes a metric that has left.
+// This file connects package moves to a shard, and purge.go takes a metric that has left out of the files.
 
-// moves is what the log says about metrics that come to the shard or leave it.
-type moves struct {
-	widen.State
-	droppedAt uint64 // the index of the last entry that gave up a metric, or retired series of such a one
-}
-
-// The fields of moves in a checkpoint.
-const (
-	movesState     wire.Field = 1
-	movesDroppedAt wire.Field = 2
-)
-
-func (m moves) append(dst []byte) []byte {
-	dst = movesState.AppendBytes(dst, m.Append(nil))
-	return movesDroppedAt.AppendUint(dst, m.droppedAt)
-}
-
-func readMoves(r *wire.Reader) (m moves) {
-	for f := range r.Fields() {
-		switch f {
-		case movesState:
-			m.State = widen.ReadState(r)
-		case movesDroppedAt:
-			m.droppedAt = r.Uvarint()
-		default:
-			r.Skip(f)
-		}
-	}
-	return m
-}
+// ErrNotYet means that a shard cannot be copied until its primary has logged another entry.
+var ErrNotYet = errors.New("the shard still holds samples by the rule of an earlier release")
 
 // Moves returns the state after the last entry applied, which need not have committed.
 func (sh *Shard) Moves() widen.State {
@@ -52,121 +31,250 @@ func (sh *Shard) Moves() widen.State {
 	return sh.moves.State
 }
 
-// applyStep applies any step for which clears is false. The caller holds mu.
-func (sh *Shard) applyStep(b *batch.Batch, res *batch.Result) {
-	step := *b.Step
-	next, result, effect := sh.moves.Apply(sh.history.Last, step)
-	switch effect {
-	case widen.StoreSamples:
-		if !sh.storeLoad(step.Samples, b, false) { // The copy would differ from its source, so the target leaves the move.
-			next, result, _ = sh.moves.Apply(sh.history.Last, widen.Entry{Step: widen.Rollback, Metric: step.Metric, Version: step.Version})
-			sh.dropMetric(step.Metric)
+// NewInLoad returns the weight of the series that the Samples of a widen.Load would add to the live ones.
+func (sh *Shard) NewInLoad(samples []byte) (weight int64) {
+	for _, lset := range moves.Defines(samples) {
+		if sh.NeedsRoom(lset) {
+			weight += Weight(lset)
 		}
-	case widen.MergeSamples:
-		if !sh.storeLoad(step.Samples, b, true) {
-			result = widen.Result{}
-		}
-	case widen.RetireSeries:
-		for sh.hasLive(step.Metric) {
-			sh.shed(step.Metric)
-		}
-	case widen.DropMetric:
-		sh.dropMetric(step.Metric)
-	case widen.ShedSeries:
-		sh.shed(step.Metric)
-	case widen.ClearMetric:
-		sh.shed(step.Metric)
-		next = sh.moves.State
-		result = widen.Result{OK: true, Pending: true}
 	}
-	sh.moves.State = next
-	sh.weighExemplars()
-	res.Step = result
+	return weight
 }
 
-// A ReadAdmission says how a shard may answer a read. Its Hidden has only the metrics of which anything is left.
-type ReadAdmission struct {
-	widen.Admission
-	removals uint64 // of the shard, if the read allows any hidden metric
+// cull retires some series with all their streams. The caller holds mu.
+func (sh *Shard) cull(series []uint32) {
+	slots := slices.Clone(series)
+	for _, slot := range series {
+		if !sh.live.at(slot).is(replicated) {
+			continue
+		}
+		for stream := range sh.replicas.Of(slot).Streams {
+			slots = append(slots, stream)
+		}
+	}
+	sh.culls++
+	sh.nameless.indexes = nil
+	sh.retireAll(slots)
 }
 
 // AdmitRead judges a read of some selectors. Ask again after the read, and use its result only if the two are Equal.
-func (sh *Shard) AdmitRead(pins []widen.Pin, selectors ...[]*labels.Matcher) (a ReadAdmission) {
-	state := sh.Moves() // The matchers may be slow, so they run with no lock.
-	for _, ms := range selectors {
-		a.Add(state.AdmitRead(ms, pins))
+func (sh *Shard) AdmitRead(pins []widen.Pin, selectors ...[]*labels.Matcher) moves.ReadAdmission {
+	a := moves.Admit(sh.Moves(), pins, selectors)
+	if len(a.Hidden) > 0 {
+		sh.reading(func() { sh.mover.Qualify(&a) })
 	}
-	if len(a.Hidden) == 0 {
-		return a
-	}
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	a.removals = sh.remains.removals
-	a.Hidden = slices.DeleteFunc(a.Hidden, func(metric string) bool { return sh.remains.purged[metric] })
 	return a
 }
 
-// Equal reports whether what was read between two admissions is what both allow.
-func (a ReadAdmission) Equal(o ReadAdmission) bool {
-	return a.Verdict == o.Verdict && a.removals == o.removals && slices.Equal(a.Hidden, o.Hidden)
-}
-
-// Hiding returns a selector that also passes over some metrics.
-func Hiding(ms []*labels.Matcher, hidden []string) []*labels.Matcher {
-	ms = slices.Clip(ms)
-	for _, metric := range hidden {
-		ms = append(ms, labels.MustNewMatcher(labels.MatchNotEqual, segment.NameLabel, metric))
+// NextSlice begins a step of a metric's copy at a target's cursor.
+func (sh *Shard) NextSlice(metric string, from widen.Cursor) (*moves.Slice, error) {
+	start := from.Before
+	if from.Index > 0 && start == math.MinInt64 {
+		start = sh.Earliest()
 	}
-	return ms
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.err != nil {
+		return nil, sh.wrap(sh.err)
+	}
+	if sh.legacy.MayHold() {
+		return nil, ErrNotYet
+	}
+	return sh.mover.NextSlice(moveSource{sh}, metric, from, start), nil
 }
 
-// admitDeletion judges all the selectors together, and makes each pass over the metrics that are hidden from it.
-func (sh *Shard) admitDeletion(d *batch.Deletion) (all widen.Admission) {
-	state := sh.Moves()
-	for i, ms := range d.Selectors {
-		a := state.AdmitDeletion(ms, d.Pins)
-		if d.AlsoFormer {
-			a.Hidden = slices.DeleteFunc(a.Hidden, state.MayKeep)
+// Count tallies the samples that every stream of a metric has between two times. It selects them as a query does, and not as the copy that it checks.
+func (sh *Shard) Count(ctx context.Context, metric string, from, until int64) (widen.Tally, error) {
+	tally := widen.Tally{From: from, Until: until}
+	if from > until {
+		return tally, nil
+	}
+	sel := sh.Selection(append(cluster.Whole(metric), batch.EveryStream()), from, until).ForOneRead(nil)
+	var some []Series
+	var series uint64
+	scratch := Samples{Reduce: native.Digest}
+	add := func(samples *Samples) error {
+		tally.Add(series, samples.T, samples.V)
+		return ctx.Err()
+	}
+	for {
+		var err error
+		if some, err = sel.Next(some[:0], viewLen); err != nil || len(some) == 0 {
+			tally.Floor = sh.Floor()
+			return tally, err
 		}
-		all.Add(a)
-		d.Selectors[i] = Hiding(ms, a.Hidden)
+		for _, s := range some {
+			series = labels.StableHash(s.Labels())
+			load := Loader(func(mint, maxt int64, dst *Samples) error { return sh.Load(s, mint, maxt, dst) })
+			if err := load.InSlices(from, until, &scratch, add); err != nil {
+				return tally, err
+			}
+		}
 	}
-	return all
 }
 
-// concernsMoves reports whether an entry of samples needs writeBesideMoves. The caller holds mu.
-func (sh *Shard) concernsMoves(b *batch.Batch) bool {
-	return len(b.Pins) > 0 || len(sh.taps) > 0 || !sh.moves.IsZero()
+// shardForMoves is moves.Shard.
+type shardForMoves struct{ slotView }
+
+func (v shardForMoves) Last() cluster.Position         { return v.sh.history.Last }
+func (v shardForMoves) Holds(at cluster.Position) bool { return v.sh.history.Holds(at) }
+func (v shardForMoves) Floor() int64                   { return v.sh.floor }
+func (v shardForMoves) LastDeletion() uint64           { return max(v.sh.fence, v.sh.deletions.lastSeen()) }
+func (v shardForMoves) OldestSince(index uint64) int64 { return v.sh.live.writes.All().Oldest(index) }
+func (v shardForMoves) LiveOf(metric string) int       { return len(v.slotsOf(metric)) }
+
+func (v shardForMoves) slotsOf(metric string) []uint32 {
+	if i, ok := v.sh.live.byName[metric]; ok {
+		return v.sh.live.metrics[i].Slots
+	}
+	return nil
 }
 
-// writeBesideMoves is write without the parts of an entry that must wait or go elsewhere.
-func (sh *Shard) writeBesideMoves(x *scratch, res *batch.Result) {
-	b := &x.batch
-	g := newGate(sh, b.Pins)
-	b.Exemplars = slices.DeleteFunc(b.Exemplars, g.refusesExemplars)
-	refused := g.refusedDefines(b)
-	var cut *batch.Cut
-	if g.refusesSamples(b) {
-		cut = cutOut(b, refused, g.refuseSample)
+func (v shardForMoves) SeriesKey(ref batch.Ref) (slot uint32, key segment.Key, live bool) {
+	s := v.sh.live.byRef(ref)
+	switch {
+	case s == nil:
+		return 0, key, false
+	case s.is(aStream):
+		slot = v.SeriesOf(ref.Slot())
+		return slot, v.Key(slot), true
 	}
+	return ref.Slot(), s.key, true
+}
+
+func (v shardForMoves) RetireOldest(metric string, most int) {
+	slots := v.slotsOf(metric)
+	v.sh.cull(slots[:min(len(slots), most)])
+}
+
+func (v shardForMoves) DropNotes(metric string) {
+	v.sh.deleteExemplars(deletionOf(metric))
+	v.sh.suspects.Delete(cluster.Whole(metric), math.MinInt64, math.MaxInt64)
+}
+
+func (v shardForMoves) StoreLoad(samples []byte, outer *batch.Batch, merges bool) bool {
+	sh := v.sh
+	l, err := moves.DecodeLoad(samples)
+	if err != nil {
+		return false
+	}
+	sh.suspects.Absorb(l.Suspects)
+	if l.IsEmpty() {
+		return true
+	}
+	x := sh.store.scratch.Get().(*scratch)
+	defer sh.store.scratch.Put(x)
+	b, res := &x.batch, &x.result
+	if !l.Open(b, outer) {
+		return false
+	}
+	res.Reset()
 	sh.write(x, res)
-	sh.tapEntry(b, res)
-	if cut != nil {
-		*res = cut.Restore(*res, 0)
-	}
-	res.Verdict = g.Verdict
-	res.Grids = g.Grids
+	sh.applyExemplars(b)
+	return l.Accept(res, merges) && v.adoptSeries(l.Series, res.Refs)
 }
 
-// cutOut takes defines and samples out of b.
-func cutOut(b *batch.Batch, refused []batch.Cause, refuse func(batch.Ref, *batch.Claim, float64) batch.Cause) *batch.Cut {
-	entry, cut := b.WithoutSamples(refused, refuse)
-	if b.Stamped {
-		entry = b.Stamp.Append(nil, entry)
+// adoptSeries follows the samples of a Load, whose defines have got refs.
+func (v shardForMoves) adoptSeries(list []moves.Series, refs []batch.Ref) bool {
+	sh := v.sh
+	for _, ref := range refs {
+		if sh.live.byRef(ref) != nil {
+			sh.legacy.DropOwner(ref.Slot()) // The source may have, since the last Load.
+			sh.arrivals.forget(ref.Slot())  // A copy is no sign of a sender that is behind.
+		}
 	}
-	entry = batch.AppendEvidence(entry, b.Evidence)
-	if err := b.Decode(b.ExemplarRoom.Append(entry)); err != nil {
-		panic("a part of an entry does not decode: " + err.Error())
+	old := new(entryView).begin(sh, nil, 0)
+	var ended []uint32
+	for _, m := range list {
+		if m.Define >= len(refs) || sh.live.byRef(refs[m.Define]) == nil {
+			return false
+		}
+		slot := refs[m.Define].Slot()
+		s := sh.live.at(slot)
+		if len(m.Writers) > 0 && !sh.writers.Import(slot, m.Writers) {
+			return false
+		}
+		if len(m.Owner) > 0 && !sh.legacy.ImportOwner(slot, m.Owner) {
+			return false
+		}
+		if m.Loaded {
+			sh.markLoaded(slot, s.newest)
+		}
+		old.AdoptRecord(legacy.SourcesOf(s.key), m.Sources.Times, m.Sources.Values)
+		old.AdoptRecord(legacy.WithdrawalsOf(s.key), m.Withdrawals.Times, m.Withdrawals.Values)
+		if m.Ended && !s.is(aStream) {
+			ended = append(ended, slot)
+		}
 	}
-	return cut
+	if len(ended) > 0 {
+		slices.Sort(ended)
+		sh.cull(slices.Compact(ended))
+	}
+	return true
+}
+
+// moveSource is moves.Source.
+type moveSource struct{ sh *Shard }
+
+func (v moveSource) EachSeries(metric string, in segment.Range, allLive bool, visit func(segment.Key, labels.Labels, bool, int64) error) error {
+	sel := v.sh.Selection(cluster.Whole(metric), in.MinT, in.MaxT).ForOneRead(nil)
+	if allLive {
+		sel.AllLive()
+	}
+	var some []Series
+	for {
+		var err error
+		if some, err = sel.Next(some[:0], viewLen); err != nil || len(some) == 0 {
+			return err
+		}
+		for _, s := range some {
+			_, last := s.Bounds()
+			if err := visit(s.key, s.lset, s.Ref() == 0, last); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (v moveSource) Replicas(series segment.Key, in segment.Range) (names []string, _ error) {
+	replicas, err := v.sh.namedReplicas(series, in)
+	for _, r := range replicas {
+		v.sh.reading(func() {
+			if name := v.sh.replicas.Name(r); name != "" { // or all its samples have just expired
+				names = append(names, name)
+			}
+		})
+	}
+	return names, err
+}
+
+func (v moveSource) Load(stream segment.Key, mint, maxt int64, dst *Samples) error {
+	return v.sh.Load(Series{ID: ID{stream, asStored}}, mint, maxt, dst)
+}
+
+func (v moveSource) LoadRecord(key segment.Key, in segment.Range, dst *Samples) error {
+	return v.sh.loadRecord(key, in, dst)
+}
+
+func (v moveSource) LiveState(key segment.Key) (loaded bool, writers, owner []byte) {
+	sh := v.sh
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	slot, live := sh.live.find(key)
+	if !live {
+		return false, nil, nil
+	}
+	at, loaded := sh.loaded[slot]
+	return loaded && at == sh.live.at(slot).newest, sh.writers.Export(slot), sh.legacy.ExportOwner(slot)
+}
+
+func (v moveSource) Exemplars(metric string) iter.Seq[exemplar.Series] {
+	return v.sh.Exemplars([][]*labels.Matcher{cluster.Whole(metric)}, math.MinInt64, math.MaxInt64)
+}
+
+func (v moveSource) Suspects(metric string) []byte {
+	v.sh.mu.RLock()
+	defer v.sh.mu.RUnlock()
+	records := v.sh.suspects.Of(metric)
+	return records.Append(nil)
 }

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -193,7 +194,7 @@ func (c *moving) requireSame() {
 		for _, id := range route.Shards {
 			a := c.shards[id].AdmitRead(route.Pins(id), ms)
 			require.Equal(c.t, widen.Proceed, a.Verdict)
-			addContents(c.t, got, c.shards[id], store.Hiding(ms, a.Hidden))
+			addContents(c.t, got, c.shards[id], moves.Hiding(ms, a.Hidden))
 		}
 		require.Equal(c.t, slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(got)))
 		for series := range want {

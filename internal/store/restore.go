@@ -88,7 +88,7 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 			inherited = append(inherited, f)
 		}
 	}
-	im.deleted = max(st.deletions.last(), st.moves.droppedAt)
+	im.deleted = max(st.deletions.last(), st.moves.DroppedAt)
 	im.deletions = st.deletions
 	im.gaps = nil
 	im.state = new(newPublished(&st, packed))

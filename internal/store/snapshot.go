@@ -73,7 +73,7 @@ func (sh *Shard) pinLocked() (*pinned, error) {
 	sh.reading(func() {
 		cp.history = sh.history
 		cp.deletions = slices.DeleteFunc(slices.Clone(sh.deletions), func(d deletion) bool { return d.index > p.position.Index })
-		cp.removals = removals{cp.deletions.last(), sh.moves.droppedAt, sh.allPurged()}
+		cp.removals = removals{cp.deletions.last(), sh.moves.DroppedAt, sh.mover.AllPurged(sh.published.position.Index, sh.deletions.last())}
 	})
 	return cp, nil
 }

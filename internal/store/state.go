@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/store/claims"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/labelpool"
+	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/suspect"
@@ -116,7 +117,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateWriters.AppendBytes(dst, st.encodedWriters)
 	dst = stateSuspects.AppendBytes(dst, st.suspects.Append(nil))
 	dst = stateRegisters.AppendBytes(dst, st.registers.Append(nil))
-	dst = stateMoves.AppendBytes(dst, st.moves.append(nil))
+	dst = stateMoves.AppendBytes(dst, st.moves.Append(nil))
 	if st.horizon.Index > 0 {
 		dst = stateHorizon.Append(dst, st.horizon.Append)
 	}
@@ -173,7 +174,7 @@ func decodeSections(sections []byte) (st state, places []head.Place, err error) 
 		case stateHorizon:
 			st.horizon = batch.ReadHorizon(r)
 		case stateMoves:
-			st.moves = readMoves(r)
+			st.moves = moves.Read(r)
 		case stateReplicas:
 			st.replicas.Read(r, liveForPairs{&st}, liveForPairs{&st}.streams)
 		case stateWriters:

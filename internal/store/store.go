@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -203,6 +204,7 @@ func (s *Store) openShards() []*Shard {
 func (s *Store) newShard(id cluster.ShardID) *Shard {
 	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), nextEvent: new(loggedEvent), state: emptyState(), published: nothingPublished()}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
+	sh.mover = moves.NewMover(&sh.moves, shardForMoves{slotView{sh}})
 	sh.chooser = pairs.NewChooser(&sh.replicas, &shardForPairs{liveForPairs{&sh.state}, sh}, sh.mu.RLocker(), &sh.floor)
 	sh.arrivals.since = time.Now().UnixMilli()
 	return sh

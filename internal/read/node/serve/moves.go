@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/moves"
 )
 
 // A routing says what a read selects, and by which grids its gateway has chosen the shards. The zero value concerns no series.
@@ -73,7 +73,7 @@ func (src *source) hidesAny() bool { return len(src.admission.Hidden) > 0 }
 
 // visible narrows a selector to what the shard answers for.
 func (src *source) visible(ms []*labels.Matcher) []*labels.Matcher {
-	return store.Hiding(ms, src.admission.Hidden)
+	return moves.Hiding(ms, src.admission.Hidden)
 }
 
 func (src *source) allVisible(selectors [][]*labels.Matcher) [][]*labels.Matcher {

@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -36,6 +36,7 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -233,7 +234,7 @@ type source struct {
 	byPeers   bool // they must confirm the read
 	attest    *shardapi.Attest
 	since     cluster.Position
-	admission store.ReadAdmission
+	admission moves.ReadAdmission
 	piece     *piece // or nil
 	failed    error  // guarded by the job's lock while one runs
 }

@@ -1,4 +1,4 @@
-package store
+package moves
 
 import (
 	"encoding/binary"
@@ -24,7 +24,7 @@ type floatPacker struct {
 	writer block.Writer
 }
 
-func (p *floatPacker) add(ref batch.Ref, floats *Samples) {
+func (p *floatPacker) add(ref batch.Ref, floats *block.Samples) {
 	if len(p.records) == 0 {
 		p.records = append(p.records, 0) // Readers take offset 0 for no timeline.
 	}
@@ -44,7 +44,7 @@ func (p *floatPacker) reset() {
 // unpack adds the floats to the Load's entry.
 func (p packedFloats) unpack(b *batch.Batch) error {
 	var record block.Record
-	floats := Samples{Memo: new(block.Memo)}
+	floats := block.Samples{Memo: new(block.Memo)}
 	for index := block.NewInput(p.index); index.Len() > 0; {
 		define, offset := index.Uvarint(), index.Uvarint()
 		if index.Err() != nil || define >= uint64(len(b.Defines)) || offset >= uint64(len(p.records)) {

@@ -1,4 +1,4 @@
-package store
+package moves
 
 import (
 	"cmp"
@@ -53,19 +53,19 @@ func inKeyOrder(periods []*period) (all []*touchedSeries) {
 }
 
 // cutTap ends the open period of a metric's tap, which it starts if there is none. It returns the periods since an index, and
-// forgets the earlier ones. ok is false if the tap began later. The caller holds mu for writing.
-func (sh *Shard) cutTap(metric string, since uint64) (t *tap, written []*period, ok bool) {
-	t = sh.taps[metric]
+// forgets the earlier ones. ok is false if the tap began later.
+func (mv *Mover) cutTap(metric string, since uint64) (t *tap, written []*period, ok bool) {
+	t = mv.taps[metric]
 	if t == nil {
-		if sh.taps == nil {
-			sh.taps = map[string]*tap{}
+		if mv.taps == nil {
+			mv.taps = map[string]*tap{}
 		}
 		t = &tap{metric: metric, hash: segment.MetricHash(metric)}
-		sh.taps[metric] = t
+		mv.taps[metric] = t
 	}
 	t.usedAt = time.Now()
-	if n := len(t.periods); n == 0 || t.periods[n-1].after < sh.history.Last.Index {
-		t.periods = append(t.periods, &period{after: sh.history.Last.Index, series: map[segment.Key]*touchedSeries{}})
+	if n := len(t.periods); n == 0 || t.periods[n-1].after < mv.shard.Last().Index {
+		t.periods = append(t.periods, &period{after: mv.shard.Last().Index, series: map[segment.Key]*touchedSeries{}})
 	}
 	for len(t.periods) > 1 && t.periods[1].after <= since {
 		t.periods = slices.Delete(t.periods, 0, 1)
@@ -75,18 +75,18 @@ func (sh *Shard) cutTap(metric string, since uint64) (t *tap, written []*period,
 
 func (t *tap) open() *period { return t.periods[len(t.periods)-1] }
 
-// tapEntry follows the writes of an entry. The caller holds mu.
-func (sh *Shard) tapEntry(b *batch.Batch, res *batch.Result) {
-	for metric, t := range sh.taps {
+// tapEntry follows the writes of an entry.
+func (mv *Mover) tapEntry(b *batch.Batch, res *batch.Result) {
+	for metric, t := range mv.taps {
 		if time.Since(t.usedAt) > tapKeptFor {
-			delete(sh.taps, metric)
+			delete(mv.taps, metric)
 			continue
 		}
 		for _, f := range b.Floats {
-			t.note(sh, res.Resolve(f.Ref), f.T)
+			t.note(mv.shard, res.Resolve(f.Ref), f.T)
 		}
 		for _, h := range b.Histograms {
-			t.note(sh, res.Resolve(h.Ref), h.T)
+			t.note(mv.shard, res.Resolve(h.Ref), h.T)
 		}
 		for _, s := range b.Exemplars {
 			if s.Labels.Get(segment.NameLabel) == metric {
@@ -96,35 +96,31 @@ func (sh *Shard) tapEntry(b *batch.Batch, res *batch.Result) {
 	}
 }
 
-// tapSample notes a sample that no entry has spelled out. The caller holds mu.
-func (sh *Shard) tapSample(ref batch.Ref, at int64) {
-	for _, t := range sh.taps {
-		t.note(sh, ref, at)
+// NoteSample notes a sample that no entry has spelled out.
+func (mv *Mover) NoteSample(ref batch.Ref, at int64) {
+	for _, t := range mv.taps {
+		t.note(mv.shard, ref, at)
 	}
 }
 
-func (t *tap) note(sh *Shard, ref batch.Ref, at int64) {
-	s := sh.live.byRef(ref)
-	if s == nil || s.key.Metric() != t.hash {
+func (t *tap) note(shard Shard, ref batch.Ref, at int64) {
+	slot, key, live := shard.SeriesKey(ref)
+	if !live || key.Metric() != t.hash {
 		return
 	}
-	slot := ref.Slot()
-	if s.is(aStream) {
-		slot = sh.replicas.Of(slot).Slot()
-	}
-	key, instant := sh.live.at(slot).key, segment.Range{MinT: at, MaxT: at}
+	instant := segment.Instant(at)
 	if touched := t.open().series[key]; touched != nil {
 		touched.Range = touched.Range.Hull(instant)
-	} else if sh.live.Value(slot, segment.NameLabel) == t.metric {
-		t.open().series[key] = &touchedSeries{instant, key, sh.live.labels(slot)}
+	} else if shard.Value(slot, segment.NameLabel) == t.metric {
+		t.open().series[key] = &touchedSeries{instant, key, shard.Labels(slot)}
 	}
 }
 
-// tapDeletion follows a deletion. The caller holds mu.
-func (sh *Shard) tapDeletion(d *batch.Deletion) {
-	for metric, t := range sh.taps {
+// NoteDeletion follows a deletion.
+func (mv *Mover) NoteDeletion(d *batch.Deletion) {
+	for metric, t := range mv.taps {
 		if slices.ContainsFunc(d.Selectors, func(ms []*labels.Matcher) bool { return cluster.AllowsMetric(ms, metric) }) {
-			t.deleted = sh.history.Last.Index
+			t.deleted = mv.shard.Last().Index
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package moves
 
 import (
 	"slices"
@@ -11,10 +11,10 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// A gate judges the parts of one entry of samples. Its Admission sums up those that it has refused. The caller holds mu.
+// A gate judges the parts of one entry of samples. Its Admission sums up those that it has refused.
 type gate struct {
 	widen.Admission
-	sh      *Shard
+	mv      *Mover
 	pins    []widen.Pin
 	metrics []gatedMetric // those that the state or the pins name. Any other may proceed.
 	closed  bool          // some of them have live series whose refs are refused
@@ -26,17 +26,17 @@ type gatedMetric struct {
 	byRef widen.Verdict
 }
 
-func newGate(sh *Shard, pins []widen.Pin) *gate {
-	g := &gate{sh: sh, pins: pins}
-	names := sh.moves.Metrics()
+func newGate(mv *Mover, pins []widen.Pin) *gate {
+	g := &gate{mv: mv, pins: pins}
+	names := mv.state.Metrics()
 	for _, pin := range pins {
 		if !slices.Contains(names, pin.Metric) {
 			names = append(names, pin.Metric)
 		}
 	}
 	for _, name := range names {
-		m := gatedMetric{name, segment.MetricHash(name), sh.moves.AdmitRef(name)}
-		g.closed = g.closed || (m.byRef != widen.Proceed && sh.hasLive(name))
+		m := gatedMetric{name, segment.MetricHash(name), mv.state.AdmitRef(name)}
+		g.closed = g.closed || (m.byRef != widen.Proceed && mv.hasLive(name))
 		g.metrics = append(g.metrics, m)
 	}
 	return g
@@ -44,7 +44,7 @@ func newGate(sh *Shard, pins []widen.Pin) *gate {
 
 // refuseName judges a part that names its series by labels or by key.
 func (g *gate) refuseName(metric string) batch.Cause {
-	a := g.sh.moves.AdmitDefine(metric, g.pins)
+	a := g.mv.state.AdmitDefine(metric, g.pins)
 	g.Add(a)
 	switch a.Verdict {
 	case widen.Proceed:
@@ -118,8 +118,8 @@ func (g *gate) refuseEnd(claim *batch.Claim, v float64) batch.Cause {
 	}
 	var key segment.Key
 	key.Hi, key.Lo = claim.FormerKey(v)
-	if slot, live := g.sh.live.find(key); live {
-		return g.refuseName(g.sh.live.Value(slot, segment.NameLabel))
+	if slot, live := g.mv.shard.Find(key); live {
+		return g.refuseName(g.mv.shard.Value(slot, segment.NameLabel))
 	}
 	for _, m := range g.metrics {
 		if m.hash == key.Metric() {
@@ -131,10 +131,10 @@ func (g *gate) refuseEnd(claim *batch.Claim, v float64) batch.Cause {
 
 // closedTo returns the metric of a live series if its refs are refused, or else nil.
 func (g *gate) closedTo(ref batch.Ref) *gatedMetric {
-	s := g.sh.live.byRef(ref)
-	for i := 0; s != nil && i < len(g.metrics); i++ {
+	slot, key, live := g.mv.shard.SeriesKey(ref)
+	for i := 0; live && i < len(g.metrics); i++ {
 		m := &g.metrics[i]
-		if m.byRef != widen.Proceed && m.hash == s.key.Metric() && m.name == g.sh.live.Value(ref.Slot(), segment.NameLabel) {
+		if m.byRef != widen.Proceed && m.hash == key.Metric() && m.name == g.mv.shard.Value(slot, segment.NameLabel) {
 			return m
 		}
 	}

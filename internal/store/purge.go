@@ -14,158 +14,45 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/legacy"
+	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// Writes wait for a Release, so it only hides the metric. The rest follows in three stages:
-//
-//  1. Shed entries retire its live series, some at a time. That frees slots, so it must be in the log.
-//  2. A checkpoint moves what they had in memory to a file.
-//  3. Compaction purges the files. Each replica does that in its own time, since no read or entry looks at those samples.
-//
-// If the metric comes back, Begin clears whatever this replica still has. It counts as a deletion for copies of the shard, so
-// that a replica which has been away cannot bring old files back.
-
-// shedAtOnce series take some tens of milliseconds, for which the shard's reads and writes wait.
-const shedAtOnce = 8192
+// This file takes a metric that has moved away out of the files. moves/remains.go has the stages before that.
 
 // A purge that leaves at most smallRest of a file may use the disk's reserve.
 const smallRest = 1 << 20
 
-// remains is what this copy knows about the files' samples of released metrics. No checkpoint has it.
-type remains struct {
-	purged    map[string]bool   // the released metrics of which nothing is left
-	removals  uint64            // counts the times that hidden samples have left the files
-	removedAt map[string]uint64 // by metric: that count after its last
-}
-
-func (r *remains) noteRemoval(metric string) {
-	if r.removedAt == nil {
-		r.removedAt = map[string]uint64{}
-	}
-	r.removals++
-	r.removedAt[metric] = r.removals
-}
-
-// Removed returns the metrics whose hidden samples have gone since a mark (0 for all), and the new mark. No list of changes tells
-// of that, so whoever follows such a metric must begin again.
-func (sh *Shard) Removed(since uint64) (metrics []string, mark uint64) {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	if since == sh.remains.removals {
-		return nil, since
-	}
-	for metric, at := range sh.remains.removedAt {
-		if at > since {
-			metrics = append(metrics, metric)
-		}
-	}
-	return metrics, sh.remains.removals
-}
-
-// hasLive needs mu.
-func (sh *Shard) hasLive(metric string) bool {
-	_, ok := sh.live.byName[metric]
-	return ok
-}
-
-// dropMetric carries out widen.DropMetric. The caller holds mu.
-func (sh *Shard) dropMetric(metric string) {
-	sh.moves.droppedAt = sh.history.Last.Index
-	delete(sh.taps, metric)
-	delete(sh.remains.purged, metric)
-	sh.deleteExemplars(deletionOf(metric))
-	sh.suspects.Delete(cluster.Whole(metric), math.MinInt64, math.MaxInt64)
-}
-
 func deletionOf(metric string) *batch.Deletion {
 	return &batch.Deletion{Selectors: [][]*labels.Matcher{cluster.Whole(metric)}, MinT: math.MinInt64, MaxT: math.MaxInt64}
-}
-
-// Shedding returns the released metrics that still have live series. The primary logs widen.Shed for them.
-func (sh *Shard) Shedding() []string {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	return sh.sheddingLocked()
-}
-
-func (sh *Shard) sheddingLocked() []string {
-	return slices.DeleteFunc(sh.moves.Metrics(), func(metric string) bool { return !sh.moves.Released(metric) || !sh.hasLive(metric) })
-}
-
-// shed retires the oldest live series of a metric. The caller holds mu.
-func (sh *Shard) shed(metric string) {
-	if i, ok := sh.live.byName[metric]; ok {
-		slots := sh.live.metrics[i].Slots
-		sh.moves.droppedAt = sh.history.Last.Index
-		sh.cull(slots[:min(len(slots), shedAtOnce)])
-	}
-}
-
-// cull retires some series with all their streams. The caller holds mu.
-func (sh *Shard) cull(series []uint32) {
-	slots := slices.Clone(series)
-	for _, slot := range series {
-		if !sh.live.at(slot).is(replicated) {
-			continue
-		}
-		for stream := range sh.replicas.Of(slot).Streams {
-			slots = append(slots, stream)
-		}
-	}
-	sh.culls++
-	sh.nameless.indexes = nil
-	sh.retireAll(slots)
 }
 
 // AwaitsPurge reports whether only a checkpoint is lacking for a released metric's memory and files to be freed.
 func (sh *Shard) AwaitsPurge() bool {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	return sh.moves.droppedAt > sh.published.position.Index && len(sh.sheddingLocked()) == 0
-}
-
-// Purged reports whether this copy has nothing of a metric that it has released, or has never released it.
-func (sh *Shard) Purged(metric string) bool {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	return !sh.moves.Released(metric) || sh.remains.purged[metric]
-}
-
-// allPurged reports whether the published checkpoint's files have nothing of any released metric. The caller holds mu.
-func (sh *Shard) allPurged() bool {
-	remains := func(metric string) bool { return sh.moves.Released(metric) && !sh.remains.purged[metric] }
-	settled := sh.moves.droppedAt == 0 || max(sh.moves.droppedAt, sh.deletions.last()) <= sh.published.position.Index
-	return settled && !slices.ContainsFunc(sh.moves.Metrics(), remains)
-}
-
-// mayPurge reports whether the published checkpoint has all that is left of a released metric. The caller holds mu.
-func (sh *Shard) mayPurge(metric string) bool {
-	return sh.moves.Released(metric) && !sh.hasLive(metric) && sh.moves.droppedAt <= sh.published.position.Index
+	return sh.moves.DroppedAt > sh.published.position.Index && len(sh.mover.Shedding()) == 0
 }
 
 // duePurges returns the released metrics for which only a compaction is lacking.
 func (sh *Shard) duePurges() []string {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	return slices.DeleteFunc(sh.moves.Metrics(), func(metric string) bool { return !sh.mayPurge(metric) || sh.remains.purged[metric] })
+	return sh.mover.DuePurges(sh.published.position.Index)
 }
 
 // purge takes the released metrics out of the published files. The caller holds compacting.
 func (sh *Shard) purge() error {
 	var droppedAt uint64
-	sh.reading(func() { droppedAt = sh.moves.droppedAt })
+	sh.reading(func() { droppedAt = sh.moves.DroppedAt })
 	for _, metric := range sh.duePurges() {
 		done, err := sh.purgeFiles(metric)
 		if err != nil {
 			return err
 		}
 		sh.mu.Lock()
-		if done && sh.moves.Released(metric) && sh.moves.droppedAt == droppedAt {
-			if sh.remains.purged == nil {
-				sh.remains.purged = map[string]bool{}
-			}
-			sh.remains.purged[metric] = true
+		if done {
+			sh.mover.NotePurged(metric, droppedAt)
 		}
 		sh.mu.Unlock()
 	}
@@ -193,7 +80,7 @@ func (sh *Shard) purgeFiles(metric string) (done bool, _ error) {
 		err = sh.purgeFile(f, r)
 		release()
 		sh.mu.Lock()
-		sh.remains.noteRemoval(metric)
+		sh.mover.NoteRemoval(metric)
 		sh.mu.Unlock()
 		if err != nil {
 			return false, err
@@ -308,8 +195,7 @@ func (sh *Shard) eachInMemory(hashes []uint32, visit func(k segment.Key, name st
 func (sh *Shard) clears(pos cluster.Position, step *widen.Entry) bool {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	_, _, effect := sh.moves.Apply(pos, *step)
-	return effect == widen.PruneMetric || (effect == widen.ClearMetric && !sh.hasLive(step.Metric))
+	return sh.mover.Clears(pos, step)
 }
 
 // applyClearing is Apply for such a step.
@@ -323,8 +209,7 @@ func (sh *Shard) applyClearing(pos cluster.Position, step *widen.Entry, res *bat
 	record := func(int64) {
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
 		sh.deletions = sh.deletions.with(deletion{index: pos.Index, Range: allTimes(), unseen: true}, sh.floor)
-		sh.remains.noteRemoval(step.Metric)
-		delete(sh.remains.purged, step.Metric)
+		sh.mover.NoteCleared(step.Metric)
 	}
 	if sh.Purged(step.Metric) {
 		return sh.removeNothing(pos, record)
@@ -341,7 +226,7 @@ func (sh *Shard) applyClearing(pos cluster.Position, step *widen.Entry, res *bat
 
 // prune carries out widen.PruneMetric.
 func (sh *Shard) prune(pos cluster.Position, step *widen.Entry, res *batch.Result) error {
-	d, isKept := deletionOf(step.Metric), sh.keptForOthers(sh.Moves())
+	d, isKept := deletionOf(step.Metric), moves.KeptForOthers(sh.Moves(), sh.id)
 	d.OnlyKept = true
 	r, err := sh.removalOf(d)
 	if err != nil {
@@ -350,18 +235,10 @@ func (sh *Shard) prune(pos cluster.Position, step *widen.Entry, res *batch.Resul
 	return sh.remove(pos, *d, r, func(int64) {
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
 		sh.deletions = sh.deletions.with(deletion{index: pos.Index, Range: allTimes()}, sh.floor)
-		sh.remains.noteRemoval(step.Metric)
+		sh.mover.NoteRemoval(step.Metric)
 		sh.exemplars.Delete(d.Selectors, d.MinT, d.MaxT, isKept)
 		sh.weighExemplars()
 	})
-}
-
-// keptForOthers returns a test for the series that their grids place on other shards.
-func (sh *Shard) keptForOthers(moves widen.State) func(labels.Labels) bool {
-	return func(lset labels.Labels) bool {
-		grid := moves.GridOf(lset.Get(segment.NameLabel))
-		return grid != nil && grid.Shards[grid.Shape.CellOf(lset)] != sh.id
-	}
 }
 
 // removeNothing is remove for no keys. It does not wait for a merge.
@@ -380,4 +257,47 @@ func (sh *Shard) removeNothing(pos cluster.Position, record func(int64)) error {
 	sh.history.Add(pos)
 	record(0)
 	return nil
+}
+
+// Removed returns the metrics whose hidden samples have gone since a mark (0 for all), and the new mark. No list of changes tells
+// of that, so whoever follows such a metric must begin again.
+func (sh *Shard) Removed(since uint64) (metrics []string, mark uint64) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.mover.Removed(since)
+}
+
+// Shedding returns the released metrics that still have live series. The primary logs widen.Shed for them.
+func (sh *Shard) Shedding() []string {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.mover.Shedding()
+}
+
+// Purged reports whether this copy has nothing of a metric that it has released, or has never released it.
+func (sh *Shard) Purged(metric string) bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.mover.Purged(metric)
+}
+
+// BytesOf estimates the disk that a copy of a metric needs. A copy brings the samples that only the bucket has, too.
+func (sh *Shard) BytesOf(metric string) (bytes int64, _ error) {
+	files, _, err := sh.view()
+	if err != nil {
+		return 0, sh.wrap(err)
+	}
+	for _, f := range files {
+		if f.inMemory() {
+			continue
+		}
+		stored, err := f.bytesOf(metric)
+		if err != nil {
+			return 0, sh.wrap(err)
+		}
+		bytes += stored
+	}
+	usage := sh.Usage()
+	share := float64(sh.LiveOf(metric)) / float64(max(usage.Series, 1))
+	return bytes + int64(min(share, 1)*float64(usage.Unflushed)), nil
 }

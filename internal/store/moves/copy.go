@@ -1,7 +1,7 @@
-package store
+package moves
 
 import (
-	"errors"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -13,10 +13,10 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/exemplar"
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/store/turn"
 )
 
 const (
@@ -33,8 +33,23 @@ const (
 	usualInterval               = 15_000
 )
 
-// ErrNotYet means that a shard cannot be copied until its primary has logged another entry.
-var ErrNotYet = errors.New("the shard still holds samples by the rule of an earlier release")
+// Source is the shard that a Slice copies. Its methods take the shard's lock themselves.
+type Source interface {
+	// EachSeries visits those of a metric that may have samples in a range, and with allLive every live one. A series that has
+	// retired comes with a time after which it has no sample, and a live one with ended false.
+	EachSeries(metric string, in segment.Range, allLive bool, visit func(key segment.Key, lset labels.Labels, ended bool, last int64) error) error
+	// Replicas names those that may have samples of a series in a range.
+	Replicas(series segment.Key, in segment.Range) ([]string, error)
+	// Load replaces dst with the samples of a stream, whether its series shows them or not.
+	Load(stream segment.Key, mint, maxt int64, dst *block.Samples) error
+	// LoadRecord is Load for a key of package legacy.
+	LoadRecord(key segment.Key, in segment.Range, dst *block.Samples) error
+	// LiveState returns those fields of a Series, which are zero unless the series or stream is live.
+	LiveState(key segment.Key) (loaded bool, writers, owner []byte)
+	Exemplars(metric string) iter.Seq[exemplar.Series]
+	// Suspects returns the encoded suspect.Table of a metric.
+	Suspects(metric string) []byte
+}
 
 // A Slice is the next step of one metric's copy from a source: all that its end covers and its start does not, and perhaps more.
 type Slice struct {
@@ -42,7 +57,7 @@ type Slice struct {
 	// Before is where the slice of history should end.
 	Before int64
 
-	sh      *Shard
+	source  Source
 	metric  string
 	from    widen.Cursor
 	written []*period // since the cursor, if tapped
@@ -51,30 +66,19 @@ type Slice struct {
 }
 
 // NextSlice begins a step of a copy at a target's cursor. Its Snapshot is from before anything that Copy reads.
-func (sh *Shard) NextSlice(metric string, from widen.Cursor) (*Slice, error) {
-	s := &Slice{sh: sh, metric: metric, from: from}
-	start := from.Before
-	if from.Index > 0 && start == math.MinInt64 {
-		start = sh.Earliest()
-	}
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	if sh.err != nil {
-		return nil, sh.wrap(sh.err)
-	}
-	if sh.legacy.MayHold() {
-		return nil, ErrNotYet
-	}
-	last := sh.history.Last
-	s.Snapshot = widen.Snapshot{State: sh.moves.State, Index: last.Index, Epoch: last.Epoch}
+// The slice of history begins at start.
+func (mv *Mover) NextSlice(source Source, metric string, from widen.Cursor, start int64) *Slice {
+	s := &Slice{source: source, metric: metric, from: from}
+	last := mv.shard.Last()
+	s.Snapshot = widen.Snapshot{State: mv.state.State, Index: last.Index, Epoch: last.Epoch}
 	var t *tap
-	t, s.written, s.tapped = sh.cutTap(metric, from.Index)
+	t, s.written, s.tapped = mv.cutTap(metric, from.Index)
 	s.Deleted = t.deleted
 	if !s.tapped {
-		s.Deleted = max(sh.fence, sh.deletions.lastSeen())
-		s.oldest = sh.live.writes.All().Oldest(from.Index)
+		s.Deleted = mv.shard.LastDeletion()
+		s.oldest = mv.shard.OldestSince(from.Index)
 	}
-	isLost := from.Index <= last.Index && !sh.history.Holds(cluster.Position{Epoch: from.Epoch, Index: from.Index})
+	isLost := from.Index <= last.Index && !mv.shard.Holds(cluster.Position{Epoch: from.Epoch, Index: from.Index})
 	if from.Index > 0 && isLost {
 		s.Deleted = math.MaxUint64
 	}
@@ -83,16 +87,16 @@ func (sh *Shard) NextSlice(metric string, from widen.Cursor) (*Slice, error) {
 	if last.Index == 0 {
 		s.Before = widen.EndOfTime
 	} else if from.Index > 0 {
-		s.Before = sh.sliceEnd(metric, max(start, sh.floor))
+		s.Before = sliceEnd(mv.shard.LiveOf(metric), max(start, mv.shard.Floor()))
 	}
-	return s, nil
+	return s
 }
 
-// sliceEnd needs mu.
-func (sh *Shard) sliceEnd(metric string, start int64) int64 {
+// sliceEnd returns where a slice of a metric with so many live series ends.
+func sliceEnd(series int, start int64) int64 {
 	length := int64(longestSlice)
-	if i, ok := sh.live.byName[metric]; ok {
-		length = min(max(sliceSamples/int64(len(sh.live.metrics[i].Slots))*usualInterval, shortestSlice), longestSlice)
+	if series > 0 {
+		length = min(max(sliceSamples/int64(series)*usualInterval, shortestSlice), longestSlice)
 	}
 	now := time.Now().UnixMilli()
 	if start >= now-length {
@@ -106,7 +110,7 @@ func (sh *Shard) sliceEnd(metric string, start int64) int64 {
 // Copy reads the slice up to the cursor that Snapshot.NextLoad has given, for some cells of a shape. It returns the Samples of
 // their last Loads. If there is too much for those, it first calls part, with Samples that are nil for a cell that gets none.
 func (s *Slice) Copy(to widen.Cursor, shape placement.Shape, cells []int, part func(samples [][]byte) error) ([][]byte, error) {
-	c := &copier{sh: s.sh, shape: shape, byCell: map[int]*loadBuilder{}, part: part, withState: to.Before == widen.EndOfTime}
+	c := &copier{source: s.source, shape: shape, byCell: map[int]*loadBuilder{}, part: part, withState: to.Before == widen.EndOfTime}
 	for _, cell := range cells {
 		c.byCell[cell] = new(loadBuilder)
 		c.builders = append(c.builders, c.byCell[cell])
@@ -139,7 +143,7 @@ func (s *Slice) copyWritten(c *copier) error {
 			continue
 		}
 		in := segment.Range{MinT: touched.MinT, MaxT: min(touched.MaxT, passed)}
-		if err := c.copySeries(ID{key: touched.key}.With(touched.lset), in, false); err != nil {
+		if err := c.copySeries(touched.key, touched.lset, in, false); err != nil {
 			return err
 		}
 	}
@@ -148,7 +152,7 @@ func (s *Slice) copyWritten(c *copier) error {
 
 func (s *Slice) copyExemplars(c *copier) error {
 	if !s.tapped || s.from.Before != widen.EndOfTime {
-		for series := range s.sh.Exemplars([][]*labels.Matcher{cluster.Whole(s.metric)}, math.MinInt64, math.MaxInt64) {
+		for series := range s.source.Exemplars(s.metric) {
 			if err := c.copyExemplars(series); err != nil {
 				return err
 			}
@@ -167,7 +171,7 @@ func (s *Slice) copyExemplars(c *copier) error {
 
 // A copier divides one slice among the targets.
 type copier struct {
-	sh        *Shard
+	source    Source
 	shape     placement.Shape
 	builders  []*loadBuilder
 	byCell    map[int]*loadBuilder
@@ -175,7 +179,7 @@ type copier struct {
 	withState bool // the slice reaches the present, so live series bring their state
 	size      int  // of the builders, about
 	isFull    bool // the part should end
-	samples   Samples
+	samples   block.Samples
 }
 
 // loadBuilder builds the Samples of one Load.
@@ -223,59 +227,40 @@ func (c *copier) flushIfFull() error {
 
 // copySelected copies a range of every series of a metric.
 func (c *copier) copySelected(metric string, in segment.Range) error {
-	sel := c.sh.Selection(cluster.Whole(metric), in.MinT, in.MaxT).ForOneRead(nil)
-	if c.withState {
-		sel.AllLive()
-	}
-	var some []Series
-	for {
-		var err error
-		if some, err = sel.Next(some[:0], viewLen); err != nil || len(some) == 0 {
-			return err
-		}
-		for _, s := range some {
-			_, last := s.Bounds()
-			ended := s.Ref() == 0 && (last <= in.MaxT || c.withState)
-			if err := c.copySeries(s, in, ended); err != nil {
-				return err
-			}
-		}
-	}
+	return c.source.EachSeries(metric, in, c.withState, func(key segment.Key, lset labels.Labels, ended bool, last int64) error {
+		return c.copySeries(key, lset, in, ended && (last <= in.MaxT || c.withState))
+	})
 }
 
 // copySeries copies every stream of a series under its replica's name. The target chooses among them again.
-func (c *copier) copySeries(s Series, in segment.Range, ended bool) error {
-	b := c.byCell[c.shape.CellOf(s.lset)]
+func (c *copier) copySeries(key segment.Key, lset labels.Labels, in segment.Range, ended bool) error {
+	b := c.byCell[c.shape.CellOf(lset)]
 	if b == nil {
 		return nil
 	}
-	replicas, err := c.sh.namedReplicas(s.key, in)
+	replicas, err := c.source.Replicas(key, in)
 	if err != nil {
 		return err
 	}
-	for _, r := range replicas {
-		var name string
-		c.sh.reading(func() { name = c.sh.replicas.Name(r) })
-		if name == "" { // All its samples have just expired.
-			continue
-		}
-		if err := c.copyStream(b, s.stream(r), pairs.WithReplica(s.lset, batch.StreamLabel, name), in, movedSeries{}); err != nil {
+	for _, name := range replicas {
+		stream := pairs.StreamKey(key, pairs.ReplicaOf(name))
+		if err := c.copyStream(b, stream, pairs.WithReplica(lset, batch.StreamLabel, name), in, Series{}); err != nil {
 			return err
 		}
 	}
-	moved := movedSeries{ended: ended}
-	moved.sources, err = c.recordIn(legacy.SourcesOf(s.key), in)
+	moved := Series{Ended: ended}
+	moved.Sources, err = c.recordIn(legacy.SourcesOf(key), in)
 	if err == nil {
-		moved.withdrawals, err = c.recordIn(legacy.WithdrawalsOf(s.key), in)
+		moved.Withdrawals, err = c.recordIn(legacy.WithdrawalsOf(key), in)
 	}
 	if err != nil {
 		return err
 	}
-	return c.copyStream(b, s.stream(turn.Unnamed), s.lset, in, moved)
+	return c.copyStream(b, key, lset, in, moved)
 }
 
 // copyStream adds a stream's samples, and then what else moves with it.
-func (c *copier) copyStream(b *loadBuilder, stream Series, lset labels.Labels, in segment.Range, moved movedSeries) error {
+func (c *copier) copyStream(b *loadBuilder, stream segment.Key, lset labels.Labels, in segment.Range, moved Series) error {
 	ref := batch.NoRef
 	define := func() {
 		if ref == batch.NoRef {
@@ -283,8 +268,8 @@ func (c *copier) copyStream(b *loadBuilder, stream Series, lset labels.Labels, i
 			c.grow(b, int(lset.ByteSize()))
 		}
 	}
-	load := Loader(func(mint, maxt int64, dst *Samples) error { return c.sh.Load(stream, mint, maxt, dst) })
-	err := load.InSlices(in.MinT, in.MaxT, &c.samples, func(samples *Samples) error {
+	load := block.Loader(func(mint, maxt int64, dst *block.Samples) error { return c.source.Load(stream, mint, maxt, dst) })
+	err := load.InSlices(in.MinT, in.MaxT, &c.samples, func(samples *block.Samples) error {
 		fitsOneLoad := len(samples.T)*plainFloatBytes <= loadBytes
 		if len(samples.H) == 0 && len(samples.T) >= leastPacked && fitsOneLoad {
 			define()
@@ -314,11 +299,11 @@ func (c *copier) copyStream(b *loadBuilder, stream Series, lset labels.Labels, i
 		return err
 	}
 	if c.withState {
-		c.sh.reading(func() { c.sh.readLiveState(stream.key, &moved) })
+		moved.Loaded, moved.Writers, moved.Owner = c.source.LiveState(stream)
 	}
 	if !moved.isEmpty() {
 		define()
-		moved.define = int(ref.Slot())
+		moved.Define = int(ref.Slot())
 		before := len(b.fields)
 		b.fields = loadSeries.Append(b.fields, moved.append)
 		c.grow(b, len(b.fields)-before)
@@ -326,21 +311,9 @@ func (c *copier) copyStream(b *loadBuilder, stream Series, lset labels.Labels, i
 	return c.flushIfFull()
 }
 
-// readLiveState adds what only a live series or stream has. The caller holds mu.
-func (sh *Shard) readLiveState(key segment.Key, moved *movedSeries) {
-	slot, live := sh.live.find(key)
-	if !live {
-		return
-	}
-	at, loaded := sh.loaded[slot]
-	moved.loaded = loaded && at == sh.live.at(slot).newest
-	moved.writers = sh.writers.Export(slot)
-	moved.owner = sh.legacy.ExportOwner(slot)
-}
-
-func (c *copier) recordIn(key segment.Key, in segment.Range) (moved movedRecord, err error) {
-	err = c.sh.loadRecord(key, in, &c.samples)
-	return movedRecord{slices.Clone(c.samples.T), slices.Clone(c.samples.V)}, err
+func (c *copier) recordIn(key segment.Key, in segment.Range) (moved Record, err error) {
+	err = c.source.LoadRecord(key, in, &c.samples)
+	return Record{slices.Clone(c.samples.T), slices.Clone(c.samples.V)}, err
 }
 
 func (c *copier) copyExemplars(s exemplar.Series) error {
@@ -356,33 +329,8 @@ func (c *copier) copyExemplars(s exemplar.Series) error {
 
 // copySuspects gives every target all of the metric's records, since one may stand for series of several cells.
 func (c *copier) copySuspects(metric string) {
-	var encoded []byte
-	c.sh.reading(func() {
-		records := c.sh.suspects.Of(metric)
-		encoded = records.Append(nil)
-	})
+	encoded := c.source.Suspects(metric)
 	for _, b := range c.builders {
 		b.fields = loadSuspects.AppendBytes(b.fields, encoded)
 	}
-}
-
-// BytesOf estimates the disk that a copy of a metric needs. A copy brings the samples that only the bucket has, too.
-func (sh *Shard) BytesOf(metric string) (bytes int64, _ error) {
-	files, _, err := sh.view()
-	if err != nil {
-		return 0, sh.wrap(err)
-	}
-	for _, f := range files {
-		if f.inMemory() {
-			continue
-		}
-		stored, err := f.bytesOf(metric)
-		if err != nil {
-			return 0, sh.wrap(err)
-		}
-		bytes += stored
-	}
-	usage := sh.Usage()
-	share := float64(sh.LiveOf(metric)) / float64(max(usage.Series, 1))
-	return bytes + int64(min(share, 1)*float64(usage.Unflushed)), nil
 }
