@@ -70,6 +70,7 @@ func (k Keyring) Grants(token string) []Grant {
 // A text of comments alone has no tokens. An empty one is an error, since that is how a file looks while it is replaced.
 func ParseTokens(text string) (Keyring, error) {
 	keys := Keyring{}
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
 	for i, line := range strings.Split(text, "\n") {
 		words := strings.Fields(line)
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {

@@ -26,3 +26,14 @@ func TestAnotherSitesPageCannotUseAnAdminRoute(t *testing.T) {
 		require.Equal(t, c.admitted, refused == nil, name)
 	}
 }
+
+func TestATokenFileWorksWithAnyLineEnds(t *testing.T) {
+	for _, end := range []string{"\n", "\r\n", "\r"} {
+		keys, err := ParseTokens("# for Grafana" + end + "read 51d7a8" + end + "write 0c44e1" + end)
+		require.NoError(t, err)
+		require.Equal(t, []Grant{{Scope: Read}}, keys.Grants("51d7a8"), "%q", end)
+		require.Equal(t, []Grant{{Scope: Write}}, keys.Grants("0c44e1"), "%q", end)
+		_, err = ParseTokens("# for Grafana" + end + "read" + end)
+		require.ErrorContains(t, err, "line 2 ")
+	}
+}
