@@ -10,9 +10,9 @@ import (
 )
 
 // If `a + b` or `a - b` meets one histogram that is marked "reset" and one that is marked "no reset", Prometheus' engine
-// warns, and also drops the result by mistake. For example, histogram_count(a + b) loses the step at which a restarts.
+// drops the result and warns, both by mistake. For example, histogram_count(a + b) loses the step at which a restarts.
 //
-// So we find those pairs first, raise the warning, and mark one of the two as "unknown". The engine then keeps the result,
+// So we find those pairs first, and mark one of the two as "unknown". The engine then keeps the result,
 // and marks it "unknown", as it would have done for the collision. Prometheus 3.17 has the fix, and makes this file needless.
 
 // The functions through which the two operands pass. The parser does not know them.
@@ -67,7 +67,8 @@ func init() {
 	}
 	promql.FunctionCalls[rightTermName] = func(v []promql.Vector, _ promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		h.Out = append(h.Out, v[0]...)
-		return h.Out, args[:2][1].(*collisionGuard).resolve(h.Out, h.Ts)
+		args[:2][1].(*collisionGuard).resolve(h.Out, h.Ts)
+		return h.Out, nil
 	}
 }
 
@@ -90,8 +91,8 @@ func (g *collisionGuard) noteLeft(left promql.Vector, t int64) {
 }
 
 // resolve takes the right operand at one step. In each pair that collides it unmarks the histogram of the "many" side,
-// which is in no other pair. It returns the warning if there was such a pair.
-func (g *collisionGuard) resolve(right promql.Vector, t int64) (raised annotations.Annotations) {
+// which is in no other pair.
+func (g *collisionGuard) resolve(right promql.Vector, t int64) {
 	lefts := g.left[t]
 	delete(g.left, t)
 	for i := range right {
@@ -109,16 +110,7 @@ func (g *collisionGuard) resolve(right promql.Vector, t int64) (raised annotatio
 				sample.H = new(*sample.H)
 				sample.H.CounterResetHint = histogram.UnknownCounterReset
 			}
-			raised.Add(g.warning())
 		}
 	}
-	return raised
 }
 
-func (g *collisionGuard) warning() error {
-	operation := annotations.HistogramAdd
-	if g.sum.Op == parser.SUB {
-		operation = annotations.HistogramSub
-	}
-	return annotations.NewHistogramCounterResetCollisionWarning(g.sum.PositionRange(), operation)
-}

@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
@@ -32,6 +31,8 @@ func TestASumOfTwoHistogramsKeepsTheStepAtWhichOneRestarts(t *testing.T) {
 			got = append(got, p.F)
 		}
 		require.Equal(t, want, got, query)
-		require.Contains(t, strings.Join(res.Warnings, ""), "conflicting counter resets", query)
+		for _, warning := range res.Warnings {
+			require.NotRegexp(t, "conflicting counter resets.* (addition|subtraction)", warning, query)
+		}
 	}
 }

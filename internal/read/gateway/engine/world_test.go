@@ -289,14 +289,17 @@ func stock(syntax parser.Options) *promql.Engine {
 	})
 }
 
-// execute returns Prometheus' answer. Where its engine warns of counter resets in `a + b` or `a - b`, it also drops the result
-// by mistake. The values are then those of a second run that reads whole histograms, on which the engine marks no resets.
+// execute returns Prometheus' answer. Where its engine warns of counter resets in `a + b` or `a - b`, the warning is false and
+// the result is dropped. The values are then those of a second run that reads whole histograms, on which the engine marks no resets.
 func execute(ng *promql.Engine, data storage.Queryable, req engine.Request) *promql.Result {
 	res := executeEdited(ng, data, req, func(parser.Node) {})
 	dropped := false
 	for text, note := range res.Warnings {
 		collided := errors.Is(note, annotations.HistogramCounterResetCollisionWarning)
-		dropped = dropped || (collided && !strings.Contains(text, annotations.HistogramAgg.String()))
+		if collided && !strings.Contains(text, annotations.HistogramAgg.String()) {
+			dropped = true
+			delete(res.Warnings, text)
+		}
 	}
 	if !dropped || res.Err != nil {
 		return res
