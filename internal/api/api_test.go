@@ -382,3 +382,11 @@ func FuzzHeaders(f *testing.F) {
 		require.Less(t, w.Code, 500)
 	})
 }
+
+func TestOnlyAQueryWithNoTimeIsRefusedWhileThePresentIsInDoubt(t *testing.T) {
+	s, _ := newServer(Config{CheckNow: func() error { return fault.Refused("the clocks differ") }})
+	undated := do(s, http.MethodGet, "/api/v1/query?query=up", "")
+	require.Equal(t, http.StatusServiceUnavailable, undated.Code)
+	require.Contains(t, undated.Body.String(), "the clocks differ")
+	require.Equal(t, http.StatusOK, do(s, http.MethodGet, "/api/v1/query?query=up&time=1", "").Code)
+}

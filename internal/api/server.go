@@ -75,8 +75,9 @@ type Config struct {
 	SlowQuery time.Duration
 	// OpenFiles is the process' limit, of which reads leave a quarter to writes and to the cluster. 0 is none.
 	OpenFiles int64
-	// Now is the time of an instant query that names none.
+	// Now is the time of an instant query that names none. If CheckNow is set and fails, such a query is refused.
 	Now        func() time.Time
+	CheckNow   func() error
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// Gatherer is served at /metrics. By default it is Registerer, if that is one.

@@ -17,6 +17,15 @@ And on a gateway whose clock was an hour off, `up == 0` with no `time` was empty
 **Cost.** Requests that come just after a clock's step wait for the nodes' readings, for at most 2 s.
 
 **Open, and caused by this fix.** If most nodes' clocks are wrong alike, a right gateway answers for their time. The model that tested the fix found that. The members read the same as when the gateway and the other nodes are wrong alike, so the vote cannot tell. The senders' timestamps could, and that is untried.
-The fix stays, since the old bug took only one machine. `TestKnownMostNodesWrongClocksOverruleARightGateway`.
+
+**The second fix.** While the two clocks are over a minute apart, an undated query is answered for the nodes' time only if the gateway's freshest recent write is within a minute of it. Otherwise it gets 503.
+
+| option, reasoned and not built | why not |
+|---|---|
+| take the clock that the newest stored sample is nearer to | In the very case above, the gateway boots with the time at which everything stopped, and so does the newest sample. One wrong clock would give wrong answers again. |
+| take the gateway's clock if its writes agree with it | The senders' backlog passes through that same time, so it would be wrong for some seconds. A refusal never is. |
+| judge every difference of 10 s | Senders lag by that much, so a gateway that drifts by 15 s would refuse. |
+
+**Its cost.** A gateway with a wrong clock that takes no writes now refuses undated queries, which it answered rightly before. Grafana always gives a time. `TestThePresentIsInDoubtUnlessSendersBearTheNodesOut`.
 
 **Tests.** `TestOneRightClockOfTheGatewaysAndTheNodesDropsNoSample` and `TestAKeeperCorrectsOnlyAClockThatTheNodesContradict`.

@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/clock"
-	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/fault"
 )
 
 var noon = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
@@ -219,17 +219,42 @@ func TestAKeeperCorrectsOnlyAClockThatTheNodesContradict(t *testing.T) {
 	})
 }
 
-func TestKnownMostNodesWrongClocksOverruleARightGateway(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		off := []time.Duration{-time.Hour, -time.Hour, 0}
-		k := &clock.Keeper{Guess: time.Now, Ask: func(context.Context, bool) []clock.Reading {
-			return fleet{0, 3, 1}.readings(rand.New(rand.NewPCG(1, 2)), func(machine int) time.Time { return time.Now().Add(off[machine]) })
-		}}
-		require.True(t, k.Known(t.Context()))
-		var broken error
-		if behind := time.Since(k.Correct(time.Now)); behind != 0 {
-			broken = fmt.Errorf("the present is %v behind", behind)
-		}
-		knownbug.Open(t, "gateway-goes-by-its-own-clock", broken)
-	})
+
+func TestThePresentIsInDoubtUnlessSendersBearTheNodesOut(t *testing.T) {
+	const noWrites = time.Duration(1)
+	for name, c := range map[string]struct {
+		gateway, mostNodes, senders time.Duration
+		inDoubt                     bool
+	}{
+		"all are right, with no writes":      {senders: noWrites},
+		"all are right, behind a backlog":    {senders: -time.Hour},
+		"the gateway drifts, with no writes": {gateway: 30 * time.Second, senders: noWrites},
+		"the gateway is behind":              {gateway: -time.Hour, senders: -20 * time.Second},
+		"the gateway is ahead":               {gateway: time.Hour},
+		"most nodes are behind":              {mostNodes: -time.Hour, inDoubt: true},
+		"most nodes are ahead":               {mostNodes: time.Hour, inDoubt: true},
+		"most nodes are off, with no writes": {mostNodes: time.Hour, senders: noWrites, inDoubt: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				off := []time.Duration{c.mostNodes, c.mostNodes, 0}
+				own := func() time.Time { return time.Now().Add(c.gateway) }
+				k := &clock.Keeper{Guess: own, Ask: func(context.Context, bool) []clock.Reading {
+					return fleet{0, 3, 1}.readings(rand.New(rand.NewPCG(1, 2)), func(machine int) time.Time { return time.Now().Add(off[machine]) })
+				}}
+				require.True(t, k.Known(t.Context()))
+				senders := time.Now().Add(c.senders)
+				if c.senders == noWrites {
+					senders = time.Time{}
+				}
+				err := k.CheckPresent(own, func() time.Time { return senders })
+				if c.inDoubt {
+					require.Equal(t, fault.KindRefused, fault.KindOf(err))
+					return
+				}
+				require.NoError(t, err)
+				require.WithinDuration(t, time.Now(), k.Correct(own), time.Second)
+			})
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -64,6 +65,18 @@ func (k *Keeper) Correct(own func() time.Time) time.Time {
 		return own()
 	}
 	return k.Now()
+}
+
+// CheckPresent fails if the machine's clock is over a minute from the nodes', unless the senders' timestamps bear the nodes out.
+// The vote cannot tell one wrong gateway from most nodes being wrong alike, and `up == 0` would be empty at the wrong time.
+func (k *Keeper) CheckPresent(own, senders func() time.Time) error {
+	agreed := k.Correct(own)
+	apart := own().Sub(agreed).Abs()
+	if apart <= agreesWithin || senders().Sub(agreed).Abs() <= agreesWithin {
+		return nil
+	}
+	return fault.Refused("this gateway's clock and most nodes' are %v apart, and no recent write shows that the nodes are right; "+
+		"set the clocks right, or give the query a time", apart.Round(time.Second))
 }
 
 // IsAgreed is that of the present Clock.

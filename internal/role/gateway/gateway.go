@@ -79,7 +79,10 @@ func Run(ctx context.Context, cfg Config) error {
 	inService := reach.newReadiness(ctx, writer)
 	var leases loadLeases // set before the handler serves
 	confirm := func(ctx context.Context, holder string) error { return leases.confirm(ctx, holder) }
-	handler := p.API(api.Config{Now: now, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: reader, Ready: inService.ready})
+	checkNow := func() error { return present.CheckPresent(time.Now, writer.SendersNow) }
+	handler := p.API(api.Config{
+		Now: now, CheckNow: checkNow, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: reader, Ready: inService.ready,
+	})
 	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
 		return unpublishedGrids(agent.Map(), writer, reader, shards), nil
 	}

@@ -11,20 +11,24 @@ import (
 	"harborline.example/tidemark/internal/write/routetest"
 )
 
-func TestAGatewayRemembersItsLatestSenderForAnHour(t *testing.T) {
+func TestTheSendersClockFollowsTheFreshestRecentWrite(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const day = 24 * time.Hour
-		w := routetest.New(1).Writer(t, route.Config{})
-		require.NoError(t, write(w, time.Now().Add(-day).UnixMilli(), ids{1}))
-		for minute := range 130 {
-			require.NoError(t, write(w, time.Now().UnixMilli(), ids{2}))
-			switch lag := w.SendersLag().Round(time.Minute); {
-			case minute < 60:
-				require.Equal(t, day, lag)
-			case minute > 122:
-				require.Zero(t, lag)
-			}
-			time.Sleep(time.Minute)
+		w := routetest.New(3).Writer(t, route.Config{})
+		require.Zero(t, w.SendersNow())
+		writeAged := func(age time.Duration, id int) {
+			require.NoError(t, write(w, time.Now().Add(-age).UnixMilli(), span(id, id+1)))
 		}
+		writeAged(5*time.Second, 0)
+		writeAged(time.Hour, 1)
+		require.WithinDuration(t, time.Now().Add(-5*time.Second), w.SendersNow(), time.Second)
+		require.InDelta(t, 3600, w.SendersLag().Seconds(), 1)
+
+		time.Sleep(20 * time.Minute)
+		require.WithinDuration(t, time.Now().Add(-5*time.Second), w.SendersNow(), time.Second, "it runs on with no writes")
+		for range 11 {
+			time.Sleep(time.Minute)
+			writeAged(time.Hour, 1)
+		}
+		require.WithinDuration(t, time.Now().Add(-time.Hour), w.SendersNow(), time.Second)
 	})
 }

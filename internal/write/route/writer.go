@@ -100,7 +100,7 @@ type Writer struct {
 	pauses      pauses
 	witness     witness
 	receipts    receipts
-	senderLag   senderLag
+	senderClock senderClock
 
 	pacer pacer
 
