@@ -128,7 +128,7 @@ func TestNothingLeavesTheNodesUntilAllControllersNameTheMovedBucket(t *testing.T
 	old, samples := history(1)
 	c.Write(old...)
 	syncBucket(c.Client) // so that they have a file of their own
-	saves := func() int { return len(former.glob(t, "shards/0000/manifests/*")) }
+	saves := func() int { return len(former.glob(t, "shards/0000/manifests/*[0-9]")) }
 	enough := saves() + 8
 	rig.Until(t, "the samples have had time to leave", func() bool {
 		c.Write(rig.Series("m", rig.Now(1), rig.Now(1), 1, func(int) float64 { return 1 }))

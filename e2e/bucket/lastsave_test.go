@@ -58,6 +58,7 @@ func TestALostShardWaitsForItsDamagedManifest(t *testing.T) {
 	damageHead := func() {
 		var err error
 		head = slices.Max(b.glob(t, "shards/*/manifests/[0-9]*[0-9]"))
+		require.NoError(t, os.RemoveAll(head+".spare"))
 		sound, err = os.ReadFile(head)
 		require.NoError(t, err)
 		require.NoError(t, os.Truncate(head, int64(len(sound)/2)))
@@ -80,7 +81,11 @@ func TestALostShardCanGiveUpItsDamagedManifest(t *testing.T) {
 	syncBucket(c.Client)
 	rig.NewClient(t, c.URL).Write(gauges("later", end, end)...)
 	syncBucket(c.Client)
-	loseWithDamage(t, c, func() []string { return []string{slices.Max(b.glob(t, "shards/*/manifests/[0-9]*[0-9]"))} })
+	loseWithDamage(t, c, func() []string {
+		head := slices.Max(b.glob(t, "shards/*/manifests/[0-9]*[0-9]"))
+		require.NoError(t, os.RemoveAll(head+".spare"))
+		return []string{head}
+	})
 	checkMetric(c.Client, "m", end-hour, end)
 	requireSavedAgain(t, c, b)
 }

@@ -127,8 +127,9 @@ func TestWritesGoOnWhileTheBucketFailsAndLostObjectsAreSavedAgain(t *testing.T) 
 	segments := b.segments(t)
 	require.NoError(t, os.Remove(segments[0]))
 	require.NoError(t, os.Truncate(segments[1], 10))
-	manifests := b.glob(t, "shards/0003/manifests/*")
-	flipByte(t, manifests[len(manifests)-1])
+	for _, path := range b.lastManifest(t, "0003") {
+		flipByte(t, path)
+	}
 	require.NotZero(t, rig.Run(t, "restore", "--check", b.url()).Code)
 	syncBucket(c.Client)
 	succeed(c.Client, "restore", "--check", b.url())

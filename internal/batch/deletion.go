@@ -68,7 +68,7 @@ const (
 // Its log then leads to the pins' moves, even if the directory has forgotten them.
 func (d *Deletion) Predated(shard cluster.ShardID, moves widen.State, dir cluster.Directory, isFormer bool) (entries [][]byte) {
 	for _, pin := range d.Pins {
-		if !isFormer && widen.IsUndone(dir, pin) {
+		if !isFormer && !widen.IsInForce(dir, pin) {
 			continue
 		}
 		part := Deletion{MinT: d.MinT, MaxT: d.MaxT, OnlyKept: !moves.Predates(shard, dir.Layout(), pin)}

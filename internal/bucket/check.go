@@ -18,18 +18,27 @@ import (
 
 const checksAtOnce = 16
 
-// Check reads every object of a bucket's latest cut with this process's credentials, and names all that are missing or damaged.
+// Check reads every object of a bucket's latest cut, and both copies of each last manifest, with this process's credentials.
+// It names all that are missing or damaged.
 func Check(ctx context.Context, url string) (cluster.Origin, error) {
 	s, err := object.Open(ctx, url)
 	if err != nil {
 		return cluster.Origin{}, fault.Invalid("%w", err)
 	}
-	manifests, unreadable, err := chain.ReadHeads(ctx, s)
+	heads, err := chain.ReadHeads(ctx, s)
 	if err != nil {
 		return cluster.Origin{}, err
 	}
+	var manifests []*chain.Manifest
+	anyDamaged := false
+	for _, head := range heads {
+		anyDamaged = anyDamaged || head.Damaged()
+		if head.Manifest != nil {
+			manifests = append(manifests, head.Manifest)
+		}
+	}
 	var origin cluster.Origin
-	cut, cutErr := chain.ReadCut(ctx, s, len(unreadable) > 0)
+	cut, cutErr := chain.ReadCut(ctx, s, anyDamaged)
 	if cutErr == nil {
 		manifests = cut.Manifests
 		origin = cut.Origin(url)
@@ -38,26 +47,28 @@ func Check(ctx context.Context, url string) (cluster.Origin, error) {
 		mu     sync.Mutex
 		damage []string
 	)
-	for _, key := range unreadable {
-		damage = append(damage, key+" is damaged")
-	}
-	owner, err := chain.DamagedOwner(ctx, s)
-	if err != nil {
-		return origin, err
-	}
-	if owner != "" {
-		damage = append(damage, owner+" is damaged")
+	note := func(text string) {
+		mu.Lock()
+		defer mu.Unlock()
+		damage = append(damage, text)
 	}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(checksAtOnce)
+	for id, head := range heads {
+		checks.Go(func() error {
+			flaws, err := chain.New(s, id).Flaws(ctx, head.Highest)
+			for _, flaw := range flaws {
+				note(flaw.String())
+			}
+			return err
+		})
+	}
 	for _, m := range manifests {
 		for _, ref := range m.Objects {
 			checks.Go(func() error {
 				flaw, err := flawOf(ctx, s, m.Shard, ref)
 				if flaw != "" {
-					mu.Lock()
-					defer mu.Unlock()
-					damage = append(damage, ref.Key(m.Shard)+" is "+flaw)
+					note(ref.Key(m.Shard) + " is " + flaw)
 				}
 				return err
 			})

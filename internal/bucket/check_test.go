@@ -10,7 +10,6 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 const ownerKey = "owners/000000000001"
@@ -24,26 +23,44 @@ func save(t *testing.T, dir string, overwrite bool) error {
 	c := chain.New(s, 0)
 	head, err := c.Head(t.Context())
 	require.NoError(t, err)
-	_, err = c.Append(t.Context(), head, chain.Draft{Cluster: "c", Checkpoint: chain.Checkpoint{Settings: m.Settings()}, Overwrite: overwrite})
+	_, err = c.Append(t.Context(), head, chain.Draft{Cluster: "c", Checkpoint: chain.Checkpoint{Settings: m.Settings()}, Overwrite: overwrite, Spare: true})
 	return err
 }
 
-func TestACheckNamesADamagedOwner(t *testing.T) {
-	dir := t.TempDir()
-	require.NoError(t, save(t, dir, false))
-	_, err := Check(t.Context(), "file://"+dir)
-	require.NoError(t, err)
-	require.NoError(t, os.Truncate(filepath.Join(dir, ownerKey), 5))
-	_, err = Check(t.Context(), "file://"+dir)
-	require.ErrorContains(t, err, ownerKey+" is damaged")
+func TestACheckNamesEitherCopyOfAManifestOrAnOwner(t *testing.T) {
+	manifestKey := chain.ManifestKey(0, 1)
+	for _, key := range []string{ownerKey, ownerKey + ".spare", manifestKey, manifestKey + ".spare"} {
+		dir := t.TempDir()
+		require.NoError(t, save(t, dir, false))
+		sound, err := Check(t.Context(), "file://"+dir)
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(filepath.Join(dir, key), 5))
+		origin, err := Check(t.Context(), "file://"+dir)
+		require.EqualError(t, err, key+" is damaged")
+		require.Equal(t, sound, origin)
+	}
 }
 
-func TestKnownADamagedOwnerKeepsAShardWithNoSoundHeadFromSaving(t *testing.T) {
+func TestACheckNamesAMissingManifestButNoMissingSpare(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, save(t, dir, false))
+	require.NoError(t, os.Remove(filepath.Join(dir, chain.ManifestKey(0, 1))))
+	_, err := Check(t.Context(), "file://"+dir)
+	require.EqualError(t, err, chain.ManifestKey(0, 1)+" is missing")
+
+	require.NoError(t, save(t, dir, false))
+	require.NoError(t, os.Remove(filepath.Join(dir, chain.ManifestKey(0, 2)+".spare")))
+	_, err = Check(t.Context(), "file://"+dir)
+	require.NoError(t, err)
+}
+
+func TestAShardWithNoSoundHeadSavesPastADamagedOwnerAndMendsIt(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, save(t, dir, false))
 	require.NoError(t, os.Truncate(filepath.Join(dir, chain.ManifestKey(0, 1)), 5))
-	require.NoError(t, save(t, dir, true))
-	require.NoError(t, os.Truncate(filepath.Join(dir, chain.ManifestKey(0, 2)), 5))
+	require.NoError(t, os.Truncate(filepath.Join(dir, chain.ManifestKey(0, 1)+".spare"), 6))
 	require.NoError(t, os.Truncate(filepath.Join(dir, ownerKey), 5))
-	knownbug.Open(t, "check-passes-damaged-owner", save(t, dir, true))
+	require.NoError(t, save(t, dir, true))
+	_, err := Check(t.Context(), "file://"+dir)
+	require.NoError(t, err)
 }

@@ -27,6 +27,8 @@ type Draft struct {
 	Lost []Ref
 	// Overwrite says that an operator has given up a head which the shard has lost, so its position does not matter.
 	Overwrite bool
+	// Spare stores the manifest twice, and the owner's record too. It needs level.Grown, since 0.5.0 would never delete a spare.
+	Spare bool
 }
 
 // Append uploads the objects that a head lacks, and makes the draft the next head.
@@ -47,7 +49,12 @@ func (c *Chain) Append(ctx context.Context, head Head, d Draft) (*Manifest, erro
 	if err := c.settle(ctx, m, last); err != nil {
 		return nil, err
 	}
-	if err := c.publish(ctx, m); err != nil {
+	if d.Spare && c.id == 0 && !head.HasSpare {
+		if err := mendOwner(ctx, c.store, owner); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.publish(ctx, m, d.Spare); err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -146,9 +153,14 @@ func (c *Chain) put(ctx context.Context, ref Ref, content io.Reader, former Ref)
 	return c.store.Put(ctx, ref.Key(c.id), content)
 }
 
-// Repeats reports whether the draft would add nothing to a manifest, which may be nil.
-func (d *Draft) Repeats(m *Manifest) bool {
-	if m == nil || d.Position != m.Position || d.Through != m.Through {
+// Repeats reports whether the draft would add nothing to a head.
+func (d *Draft) Repeats(head Head) bool {
+	m := head.Manifest
+	lacksSpare := d.Spare && !head.HasSpare
+	if m == nil || head.Damaged() || lacksSpare {
+		return false
+	}
+	if d.Position != m.Position || d.Through != m.Through {
 		return false
 	}
 	canRepair := slices.ContainsFunc(d.Lost, func(ref Ref) bool { return d.Content(ref) != nil })

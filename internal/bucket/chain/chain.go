@@ -31,6 +31,7 @@ func New(s object.Store, id cluster.ShardID) *Chain { return &Chain{store: s, id
 type Head struct {
 	*Manifest        // the last that can be read, or nil
 	Highest   uint64 // of all manifests, or 0
+	HasSpare  bool   // the very last manifest is stored twice
 }
 
 // Damaged reports whether the very last manifest cannot be read.
@@ -40,7 +41,7 @@ func (h Head) Damaged() bool { return h.Highest > 0 && (h.Manifest == nil || h.N
 func (c *Chain) Head(ctx context.Context) (Head, error) {
 	var head Head
 	if c.known != nil {
-		head = Head{c.known, c.known.Number}
+		head = Head{Manifest: c.known, Highest: c.known.Number}
 	}
 	// What was read counts only if it is the highest afterwards. During a pause, a stale writer may have taken its number.
 	for {
@@ -50,6 +51,7 @@ func (c *Chain) Head(ctx context.Context) (Head, error) {
 		}
 		if highest(listed) == head.Highest {
 			c.known = head.Manifest
+			head.HasSpare = hasSpare(listed)
 			return head, nil
 		}
 		head.Highest = highest(listed)
@@ -72,9 +74,16 @@ func (c *Chain) lastReadable(ctx context.Context, listed []object.Info) (*Manife
 // ManifestKey returns where a manifest is stored.
 func ManifestKey(id cluster.ShardID, number uint64) string { return numbered(manifestsOf(id), number) }
 
-// Read returns one manifest.
-func (c *Chain) Read(ctx context.Context, number uint64) (*Manifest, error) {
-	key := ManifestKey(c.id, number)
+// Read returns one manifest, from either of its copies.
+func (c *Chain) Read(ctx context.Context, number uint64) (m *Manifest, err error) {
+	err = readEither(ManifestKey(c.id, number), func(key string) error {
+		m, err = c.readCopy(ctx, key, number)
+		return err
+	})
+	return m, err
+}
+
+func (c *Chain) readCopy(ctx context.Context, key string, number uint64) (*Manifest, error) {
 	m := new(storedManifest)
 	if err := read(ctx, c.store, key, manifestMagic, m); err != nil {
 		return nil, err
@@ -86,8 +95,13 @@ func (c *Chain) Read(ctx context.Context, number uint64) (*Manifest, error) {
 }
 
 // publish returns nil only if m has become the head.
-func (c *Chain) publish(ctx context.Context, m *Manifest) error {
-	err := create(ctx, c.store, ManifestKey(c.id, m.Number), manifestMagic, m.stored())
+func (c *Chain) publish(ctx context.Context, m *Manifest, withSpare bool) error {
+	key := ManifestKey(c.id, m.Number)
+	content := seal(manifestMagic, m.stored())
+	err := c.store.Create(ctx, key, content)
+	if err == nil && withSpare {
+		err = c.store.Create(ctx, key+spareSuffix, content)
+	}
 	if errors.Is(err, fs.ErrExist) {
 		return ErrOvertaken
 	}

@@ -56,7 +56,7 @@ func TestAPausedWriterThatTakesADeletedNumberHasSavedNothing(t *testing.T) {
 	s := hourly()
 	seen := save(t, s, "kept")
 	moveOn(t, s, "kept")
-	_, err := New(s, 0).Append(t.Context(), Head{seen, seen.Number}, draftOf("merged"))
+	_, err := New(s, 0).Append(t.Context(), Head{Manifest: seen, Highest: seen.Number}, draftOf("merged"))
 	require.ErrorIs(t, err, ErrOvertaken)
 	_, err = New(s, 0).Read(t.Context(), seen.Number+1)
 	require.NoError(t, err, "the number was not free")
@@ -82,7 +82,7 @@ func TestAPausedCollectorDoesNotBelieveAPausedWriter(t *testing.T) {
 	collector := New(pausing{s, sync.OnceFunc(func() {
 		paused = true
 		moveOn(t, s, "kept")
-		_, err := New(s, 0).Append(t.Context(), Head{first, first.Number}, draftOf("merged"))
+		_, err := New(s, 0).Append(t.Context(), Head{Manifest: first, Highest: first.Number}, draftOf("merged"))
 		require.ErrorIs(t, err, ErrOvertaken)
 	})}, 0)
 	_, err := collector.Collect(t.Context(), third, time.Minute)
@@ -97,14 +97,14 @@ func TestAnObjectThatOnlyTheBucketHasIsCopiedIfItWasLeftBehind(t *testing.T) {
 	last := save(t, s, "merged")
 	d := draftOf("remote")
 	d.Content = func(Ref) io.Reader { return nil }
-	m, err := New(s, 0).Append(t.Context(), Head{last, last.Number}, d)
+	m, err := New(s, 0).Append(t.Context(), Head{Manifest: last, Highest: last.Number}, d)
 	require.NoError(t, err)
 	require.Equal(t, m.Number, m.Objects[0].Added)
 	moveOn(t, s, "remote")
 
 	last = save(t, s, "remote")
 	d.Objects = draftOf("merged").Objects
-	_, err = New(s, 0).Append(t.Context(), Head{last, last.Number}, d)
+	_, err = New(s, 0).Append(t.Context(), Head{Manifest: last, Highest: last.Number}, d)
 	require.ErrorContains(t, err, "the bucket lacks")
 }
 

@@ -121,25 +121,26 @@ func ReadCut(ctx context.Context, s object.Store, skipDamaged bool) (*Cut, error
 
 const readPasses = 3
 
-// ReadHeads returns the last readable manifest of each shard that has one, and the keys of the heads that are damaged.
-// Unlike ReadCut, it needs no whole backup.
-func ReadHeads(ctx context.Context, s object.Store) (readable []*Manifest, damaged []string, _ error) {
+// ReadHeads returns the head of each shard that has one. Unlike ReadCut, it needs no whole backup.
+func ReadHeads(ctx context.Context, s object.Store) (heads map[cluster.ShardID]Head, _ error) {
+	heads = map[cluster.ShardID]Head{}
 	shards := 1
 	for id := cluster.ShardID(0); int(id) < shards; id++ {
 		head, err := New(s, id).Head(ctx)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
+		}
+		if head.Highest > 0 {
+			heads[id] = head
 		}
 		if head.Damaged() {
-			damaged = append(damaged, ManifestKey(id, head.Highest))
 			shards = max(shards, int(id)+2) // Only a readable manifest tells how many there are.
 		}
 		if head.Manifest != nil {
-			readable = append(readable, head.Manifest)
 			shards = head.Settings.Layout.Shards
 		}
 	}
-	return readable, damaged, nil
+	return heads, nil
 }
 
 func (c *Chain) requireHead(ctx context.Context, skipDamaged bool) (*Manifest, error) {

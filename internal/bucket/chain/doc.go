@@ -16,6 +16,7 @@
 //     and those of an earlier generation.
 //  5. A Cut has every write that was acknowledged before the Settled time of all heads, and each series once. A manifest that
 //     knows of a metric's new grid is in a cut only together with a whole copy on each shard of that grid.
+//  6. No one copy of a manifest or of the owner's record matters, once an Append with Spare has returned nil.
 //
 // Clocks decide only how long the manifests before the head are kept.
 package chain

@@ -99,9 +99,9 @@ func objectsOf(id cluster.ShardID) string { return fmt.Sprintf("shards/%04d/obje
 // numbered returns a key that sorts by its number.
 func numbered(folder string, number uint64) string { return fmt.Sprintf("%s%012d", folder, number) }
 
-// numberOf undoes numbered. It returns 0 for any other key.
+// numberOf undoes numbered, also for a spare. It returns 0 for any other key.
 func numberOf(info object.Info) uint64 {
-	number, err := strconv.ParseUint(path.Base(info.Key), 10, 64)
+	number, err := strconv.ParseUint(strings.TrimSuffix(path.Base(info.Key), spareSuffix), 10, 64)
 	if err != nil {
 		return 0
 	}
@@ -128,11 +128,9 @@ const (
 	version       = 1
 )
 
-func create(ctx context.Context, s object.Store, key, magic string, v any) error {
-	return s.Create(ctx, key, wire.Seal(magic, version, wire.EncodeJSON(v)))
-}
+func seal(magic string, v any) []byte { return wire.Seal(magic, version, wire.EncodeJSON(v)) }
 
-// read fails with wire.ErrMalformed if the object is damaged.
+// read decodes one copy of a record. It fails with wire.ErrMalformed if the object is damaged.
 func read(ctx context.Context, s object.Store, key, magic string, v any) error {
 	content, err := object.Read(ctx, s, key)
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/wire"
 )
 
 const ownersFolder = "owners/"
@@ -59,21 +58,9 @@ func Ownership(ctx context.Context, s object.Store, clusterName string) (Owner, 
 	return requireOwner(ctx, s, Owner{clusterName, highest(listed)})
 }
 
-// DamagedOwner returns the key of a prefix's last owner if that cannot be decoded, and otherwise "".
-func DamagedOwner(ctx context.Context, s object.Store) (key string, _ error) {
-	listed, err := listNumbered(ctx, s, ownersFolder)
-	if err != nil || len(listed) == 0 {
-		return "", err
-	}
-	key = numbered(ownersFolder, highest(listed))
-	if err := read(ctx, s, key, ownerMagic, new(Owner)); !errors.Is(err, wire.ErrMalformed) {
-		return "", err
-	}
-	return key, nil
-}
-
 func requireOwner(ctx context.Context, s object.Store, want Owner) (owner Owner, _ error) {
-	if err := read(ctx, s, numbered(ownersFolder, want.Generation), ownerMagic, &owner); err != nil {
+	readCopy := func(key string) error { return read(ctx, s, key, ownerMagic, &owner) }
+	if err := readEither(numbered(ownersFolder, want.Generation), readCopy); err != nil {
 		return owner, err
 	}
 	if owner != want {
@@ -93,7 +80,7 @@ func createOwner(ctx context.Context, s object.Store, owner Owner) (Owner, error
 		return owner, errors.New("the bucket's server ignores If-None-Match, so two writers could damage the backup; use one that has conditional writes")
 	}
 	if errors.Is(err, fs.ErrExist) {
-		err = create(ctx, s, numbered(ownersFolder, owner.Generation), ownerMagic, owner)
+		err = s.Create(ctx, numbered(ownersFolder, owner.Generation), seal(ownerMagic, owner))
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return owner, err
@@ -136,7 +123,7 @@ func (c *Chain) fence(ctx context.Context, owner Owner) error {
 	next.Number = head.Highest + 1
 	next.Owner = owner
 	next.Ballot = 0
-	return c.publish(ctx, &next)
+	return c.publish(ctx, &next, false) // The manifest before it has the same checkpoint.
 }
 
 func (m *Manifest) requireCluster(name string) error {

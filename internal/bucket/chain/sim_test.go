@@ -60,6 +60,7 @@ type world struct {
 	now    int64
 	bucket *objecttest.Memory
 	faulty bool
+	spares bool
 
 	clusters  []*modelCluster
 	processes []*process
@@ -73,7 +74,7 @@ type world struct {
 	spoiled   map[string]bool // the keys that mishaps have hit; nil in a world with none
 	fullUntil int64
 
-	deleted, steppedBack, forks, refused int
+	deleted, steppedBack, forks, refused, damagedCopies int
 }
 
 type formerHead struct {
@@ -145,6 +146,7 @@ func (w *world) addPrimary(c *modelCluster, id int) {
 				}
 			}
 			draft.Lost = unusable
+			draft.Spare = w.spares
 			if m, err := chain.Append(w.t.Context(), head, draft); err == nil {
 				w.reported[id] = max(w.reported[id], m.Settled.Through)
 			}
@@ -207,6 +209,9 @@ func (w *world) step() {
 	}
 	if w.faulty && w.hasMishaps() && w.rand.IntN(60) == 0 {
 		w.causeMishap()
+	}
+	if w.faulty && w.spares && w.rand.IntN(20) == 0 {
+		w.damageOneCopy()
 	}
 	for _, p := range w.processes {
 		p.start()

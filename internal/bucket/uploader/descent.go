@@ -26,7 +26,7 @@ func (j job) readHead(ctx context.Context) (head chain.Head, overwrite bool, err
 	if isOwn(head.Manifest, j.m) && !head.Damaged() && !forgotten {
 		own = head.Manifest
 	}
-	j.noteHead(own)
+	j.noteHead(own, head.HasSpare)
 	j.u.locked(func() {
 		overwrite = forgotten && j.shard.overwrite
 		j.shard.overwrite = false

@@ -26,6 +26,7 @@ type buckets struct {
 	m                     *cluster.Map
 	shard                 *storetest.Shard
 	present, first, later string
+	spares                bool // The manifests are stored twice.
 }
 
 func newBuckets(t *testing.T) *buckets {
@@ -50,6 +51,7 @@ func (b *buckets) save(grids []*cluster.Grid, dirs ...string) cluster.Position {
 	require.NoError(b.t, err)
 	d := chain.Draft{Cluster: "c", Checkpoint: chain.Checkpoint{Lineage: "c", Position: s.Position, Inventory: s.Append(nil), Grids: grids}}
 	d.Settings = b.m.Settings()
+	d.Spare = b.spares
 	contents := map[string][]byte{}
 	for _, o := range s.Objects() {
 		r, _ := s.Reader(o)
@@ -196,7 +198,7 @@ func (b *buckets) moveAndDamage() (*cluster.Grid, cluster.Position) {
 			c := chain.New(b.u.placeAt(b.m.Bucket.URL), id)
 			head, err := c.Head(b.t.Context())
 			require.NoError(b.t, err)
-			_, err = c.Append(b.t.Context(), head, chain.Draft{Cluster: "c", Checkpoint: chain.Checkpoint{Lineage: "c", Grids: grids, Settings: b.m.Settings()}})
+			_, err = c.Append(b.t.Context(), head, chain.Draft{Cluster: "c", Spare: b.spares, Checkpoint: chain.Checkpoint{Lineage: "c", Grids: grids, Settings: b.m.Settings()}})
 			require.NoError(b.t, err)
 		}
 	}
@@ -236,22 +238,29 @@ func TestADamagedManifestDoesNotHideAMovedMetricsEarlierSave(t *testing.T) {
 	require.Equal(t, before, copies[0].Inventory.Position)
 }
 
-func TestKnownSkippingAMovesOnlySaveTakesSoundShardsBack(t *testing.T) {
+func TestADamagedCopyOfAMovesOnlySaveCostsNothing(t *testing.T) {
+	b := newBuckets(t)
+	b.spares = true
+	g, _ := b.moveAndDamage()
+	b.spoil(b.present, chain.ManifestKey(0, 1)+"*", os.Remove) // as after a day
+	cut, err := chain.ReadCut(t.Context(), b.u.placeAt(b.m.Bucket.URL), false)
+	require.NoError(t, err)
+	require.Equal(t, b.shard.Position(), cut.Manifests[0].Position)
+	require.Equal(t, []*cluster.Grid{g}, cut.Grids)
+}
+
+func TestLimitAMovesOnlySaveWithNoSoundCopyTakesSoundShardsBack(t *testing.T) {
 	b := newBuckets(t)
 	b.moveAndDamage()
 	cut, err := chain.ReadCut(t.Context(), b.u.placeAt(b.m.Bucket.URL), true)
 	require.NoError(t, err)
-	var broken error
+	var effect error
 	if cut.Manifests[0].Position != b.shard.Position() {
-		broken = errors.New("the cut lacks the later entries of a shard that has no damage")
+		effect = errors.New("the cut lacks the later entries of a shard that has no damage")
 	}
-	knownbug.Open(t, "damaged-head-drops-widened-history", broken)
-}
+	knownbug.Limit(t, "damaged-head-drops-widened-history", effect)
 
-func TestKnownAMovedMetricsOnlySaveIsDamagedAfterTheOldShardsHasGone(t *testing.T) {
-	b := newBuckets(t)
-	b.moveAndDamage()
 	require.NoError(t, os.Remove(filepath.Join(b.present, chain.ManifestKey(0, 1))))
-	_, err := chain.ReadCut(t.Context(), b.u.placeAt(b.m.Bucket.URL), true)
-	knownbug.Open(t, "damaged-head-drops-widened-history", err)
+	_, err = chain.ReadCut(t.Context(), b.u.placeAt(b.m.Bucket.URL), true)
+	knownbug.Limit(t, "damaged-head-drops-widened-history", err)
 }

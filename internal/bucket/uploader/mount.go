@@ -43,7 +43,7 @@ func isWrongFolder(err error) bool {
 func (j job) head(ctx context.Context) (chain.Head, error) {
 	folder, err := j.u.ownFolder(ctx, j.place, false)
 	if isWrongFolder(err) {
-		j.noteHead(nil)
+		j.noteHead(nil, false)
 	}
 	if err != nil {
 		return chain.Head{}, err

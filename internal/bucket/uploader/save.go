@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -57,8 +58,13 @@ func (j job) saveDue() bool {
 	if _, urgent := j.goal(&p); urgent || p.err != nil || len(p.head.Awaits) > 0 {
 		return true
 	}
+	if j.writesSpares() && !p.hasSpare && j.copy.Durable() == p.head.Position { // An idle shard would never get one.
+		return true
+	}
 	return j.copy.Durable().Compare(p.head.Position) > 0 && time.Since(j.shard.savedAt) >= j.u.host.CheckpointEvery()/8
 }
+
+func (j job) writesSpares() bool { return j.m.Level() >= level.Grown }
 
 // goal returns a mark that must be saved without waiting for the next checkpoint, if there is one.
 func (j job) goal(p *progress) (_ controlapi.Mark, urgent bool) {
@@ -96,7 +102,7 @@ func (j job) saveAndCheck(ctx context.Context) error {
 	isAsked := p.checked != p.wanted
 	var listed bool
 	var unlisted error
-	err := j.save(ctx, func(head chain.Head) { listed, unlisted = j.collect(ctx, head, isAsked) })
+	err := j.save(ctx, isAsked, func(head chain.Head) { listed, unlisted = j.collect(ctx, head, isAsked) })
 	if err != nil || !isAsked {
 		return err
 	}
@@ -110,14 +116,19 @@ func (j job) saveAndCheck(ctx context.Context) error {
 	return err
 }
 
-// save calls review with the head that it is about to follow.
-func (j job) save(ctx context.Context, review func(chain.Head)) error {
+// save calls review with the head that it is about to follow. For a sync it reads both copies of that head.
+func (j job) save(ctx context.Context, forSync bool, review func(chain.Head)) error {
 	downloads, endDownloads := context.WithCancel(ctx)
 	defer endDownloads()
 	var head chain.Head
 	var overwrite bool
 	err := j.u.saves.do(ctx, func() (err error) {
 		head, overwrite, err = j.readHead(ctx)
+		if err != nil || !forSync || !head.HasSpare {
+			return err
+		}
+		flaws, err := j.shard.chain.Flaws(ctx, head.Highest)
+		head.HasSpare = len(flaws) == 0
 		return err
 	})
 	if overwrite || errors.Is(err, errForgotten) {
@@ -139,7 +150,7 @@ func (j job) save(ctx context.Context, review func(chain.Head)) error {
 	}
 	draft := j.draft(downloads, snapshot)
 	draft.Overwrite = overwrite
-	if !head.Damaged() && draft.Repeats(head.Manifest) {
+	if draft.Repeats(head) {
 		return nil
 	}
 	turns := j.u.saves
@@ -152,7 +163,7 @@ func (j job) save(ctx context.Context, review func(chain.Head)) error {
 			return err
 		}
 		j.place.learn(m.Shard, m.Objects)
-		j.noteHead(m)
+		j.noteHead(m, draft.Spare)
 		return nil
 	})
 	if err != nil {
@@ -164,8 +175,11 @@ func (j job) save(ctx context.Context, review func(chain.Head)) error {
 }
 
 // noteHead takes a manifest that has just been read or written, or nil.
-func (j job) noteHead(m *chain.Manifest) {
-	j.u.locked(func() { j.shard.setHead(m, j.shard.chainFolder) })
+func (j job) noteHead(m *chain.Manifest, hasSpare bool) {
+	j.u.locked(func() {
+		j.shard.setHead(m, j.shard.chainFolder)
+		j.shard.hasSpare = hasSpare
+	})
 }
 
 // snapshot returns nil if the bucket has a later checkpoint than this copy, and none is needed yet.
@@ -196,7 +210,7 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 
 func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
 	p := j.progress()
-	d := chain.Draft{Checkpoint: movesOf(s.Moves()).Checkpoint, Cluster: j.m.Cluster, Lost: p.unusable()}
+	d := chain.Draft{Checkpoint: movesOf(s.Moves()).Checkpoint, Cluster: j.m.Cluster, Lost: p.unusable(), Spare: j.writesSpares()}
 	d.Grids = latestGrids(d.Grids, j.shard.id, j.m)
 	d.Position = s.Position
 	d.Ballot = j.u.cfg.Control.Map().Ballot

@@ -41,11 +41,12 @@ type progress struct {
 	readBack  bool            // readBackCopy has found them all sound
 	remounted bool            // the folder that the last save lacked is there, so the next need not wait
 
-	head   *chain.Manifest // this cluster's last, or nil if that is not known
-	folder string          // the identity of the one that has head
-	lost   []chain.Ref     // those of head's objects that a listing lacks
-	flaws  []flaw          // of head's objects
-	err    error           // of the last save
+	head     *chain.Manifest // this cluster's last, or nil if that is not known
+	hasSpare bool            // head is stored twice
+	folder   string          // the identity of the one that has head
+	lost     []chain.Ref     // those of head's objects that a listing lacks
+	flaws    []flaw          // of head's objects
+	err      error           // of the last save
 }
 
 func (p *progress) follow(leads bool, v *cluster.View) {

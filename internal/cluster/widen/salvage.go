@@ -111,10 +111,10 @@ func (s State) KeptPredate(pin Pin) bool {
 	return m.keeps && versionOf(m.grid).Generation <= pin.Version.Generation
 }
 
-// IsUndone reports whether the whole cluster has been put back to before a pin's grid. It may have taken writes since.
-func IsUndone(d cluster.Directory, pin Pin) bool {
-	present := versionOf(d.GridOf(pin.Metric))
-	return present != pin.Version && present.Generation <= pin.Version.Generation
+// IsInForce reports whether a pin's grid is the very one that a directory has. A later grid proves nothing about the pin's: the cluster
+// may have been put back to before that move, taken writes, and moved the metric twice more.
+func IsInForce(d cluster.Directory, pin Pin) bool {
+	return versionOf(d.GridOf(pin.Metric)) == pin.Version
 }
 
 // hasOwnSeries leaves out what has been given up, and the copy of a move that may have been cancelled.

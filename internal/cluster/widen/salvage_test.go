@@ -43,6 +43,6 @@ func TestOnlySeriesFromBeforeAGridPredateItsDeletions(t *testing.T) {
 		require.False(t, s.Predates(cluster.ShardID(shard), l.layout, pin), "shard %d may have later samples", shard)
 	}
 	require.True(t, State{}.Predates(first.Sources[0], l.layout, pin))
-	require.False(t, IsUndone(l.directory(), pin))
-	require.True(t, IsUndone(cluster.NewDirectory(l.layout), pin))
+	require.True(t, IsInForce(l.directory(), pin))
+	require.False(t, IsInForce(cluster.NewDirectory(l.layout), pin))
 }

@@ -2,7 +2,6 @@ package route
 
 import (
 	"encoding/json"
-	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 func deletionByGrid(version cluster.GridVersion) batch.Deletion {
@@ -103,11 +101,7 @@ func TestOnlyASupplementRepeatsADeletionWhoseMoveTheMapLacks(t *testing.T) {
 }
 
 // The first move was undone, and the old shard took the series again before the two others.
-func TestKnownTwoMovesAfterAnUndoneOneBringItsDeletionBack(t *testing.T) {
+func TestALossRepeatsNoDeletionOnSamplesThatMayBeLater(t *testing.T) {
 	d, m := afterTwoOtherMoves()
-	var broken error
-	if len(d.Predated(0, widen.State{}, m.Directory(), false)) > 0 {
-		broken = errors.New("a loss repeats the deletion on samples that were written after it")
-	}
-	knownbug.Open(t, "salvage-revives-deleted", broken)
+	require.Empty(t, d.Predated(0, widen.State{}, m.Directory(), false))
 }
