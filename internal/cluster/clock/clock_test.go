@@ -219,7 +219,6 @@ func TestAKeeperCorrectsOnlyAClockThatTheNodesContradict(t *testing.T) {
 	})
 }
 
-
 func TestThePresentIsInDoubtUnlessSendersBearTheNodesOut(t *testing.T) {
 	const noWrites = time.Duration(1)
 	for name, c := range map[string]struct {

@@ -113,4 +113,3 @@ func (g *collisionGuard) resolve(right promql.Vector, t int64) {
 		}
 	}
 }
-
