@@ -207,7 +207,7 @@ func failureOf(t testing.TB, program string, member *fleet.Process) string {
 	p := &fleet.Process{Args: slices.Concat([]string{program}, member.Args[1:]), LogPath: filepath.Join(t.TempDir(), "log")}
 	require.NoError(t, p.Start())
 	defer p.Kill()
-	rig.Until(t, "the older release has refused the folder of "+member.ID, p.Exited)
+	rig.Until(t, "the program has refused the folder of "+member.ID, p.Exited)
 	require.Equal(t, 1, p.ExitCode())
 	return p.Log()
 }
