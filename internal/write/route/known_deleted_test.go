@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidemark/internal/knownbug"
 )
 
-// The metric has moved from shard 0 to shard 1, and 0.4.0 has sent its deletion only to the latter. The upgrade is not finalized.
+// The metric has moved from shard 0 to shard 1, and 0.4.0 has sent its deletion only to the latter. The map no longer has that move.
 func TestKnownAnEarlierReleasesDeletionDoesNotHoldAnOldShardBack(t *testing.T) {
 	m := &cluster.Map{Cluster: "c", Shards: make([]cluster.Shard, 2)}
 	w := New(Config{Source: fixedMap{m}, DeletionsDir: t.TempDir()})
