@@ -36,6 +36,9 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 	p.check("match[]", err)
 	now := s.cfg.Now()
 	sent := p.timeOr("sent", now.UnixMilli())
+	sparesAReplica := func(selector []*labels.Matcher) bool {
+		return seemsToSpareAReplica(selector, s.cfg.Writer.ReplicaLabels())
+	}
 	switch {
 	case p.err != nil:
 		err = p.err
@@ -43,7 +46,7 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 		err = fault.Invalid("no match[] parameter provided")
 	case p.everyReplica() || slices.ContainsFunc(slices.Concat(l.Matchers...), batch.AsksForStreams):
 		err = fault.Invalid("a deletion takes the samples of every replica, so it cannot have dedup=false")
-	case slices.ContainsFunc(l.Matchers, seemsToSpareAReplica):
+	case slices.ContainsFunc(l.Matchers, sparesAReplica):
 		err = fault.Invalid(`a deletion takes the samples of every replica, so a matcher on a replica's label would spare none: ` +
 			`leave it out, or add one such as __replica__!="" for series that were written with replica_label=keep`)
 	case l.End < l.Start:
@@ -65,10 +68,10 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 
 // seemsToSpareAReplica reports whether a selector is like up{__replica__!="a"}. With dedup=false that selects some of a
 // pair's streams, but here it would match the series itself, which lacks the label.
-func seemsToSpareAReplica(selector []*labels.Matcher) bool {
+func seemsToSpareAReplica(selector []*labels.Matcher, extra batch.ExtraReplicaLabels) bool {
 	namesReplica := false
 	for _, m := range selector {
-		if !slices.Contains(batch.ReplicaLabels[:], m.Name) {
+		if !extra.NamesReplica(m.Name) {
 			continue
 		}
 		if !m.Matches("") {

@@ -192,7 +192,7 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 	if err := l.refuse(old); err != nil {
 		return Loaded{}, err
 	}
-	keepsReplica, err := j.checkLabels(ctx, blocks, given)
+	keepsReplica, err := l.checkLabels(ctx, blocks, given)
 	if err != nil {
 		return Loaded{}, err
 	}
@@ -232,8 +232,8 @@ func bySource(blocks []Block) (sources [][]Block) {
 
 // checkLabels fails if the blocks of any Prometheus lack its external labels. It says for each whether the label that names
 // its replica must be kept.
-func (j *Job) checkLabels(ctx context.Context, blocks []Block, given map[string]string) (map[[2]string]bool, error) {
-	c, err := j.newLabelCheck(ctx, given)
+func (l *loader) checkLabels(ctx context.Context, blocks []Block, given map[string]string) (map[[2]string]bool, error) {
+	c, err := l.newLabelCheck(ctx, given)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was written: %w", err)
 	}
@@ -296,7 +296,7 @@ func (l *loader) importSource(ctx context.Context, blocks []Block, extra labels.
 		}
 		return nil
 	}
-	if _, isUnnamed := streamOf(extra); !isUnnamed {
+	if _, isUnnamed := streamOf(extra, l.cluster.ReplicaLabels); !isUnnamed {
 		return from(func(fill filler) error { return l.run(ctx, fill) })
 	}
 	return l.load(ctx, from)

@@ -143,7 +143,7 @@ type prober struct {
 func (*prober) Describe(frame.Metadata) error { return nil }
 
 func (p *prober) Add(s *frame.Series) error {
-	stream, isUnnamed := streamOf(s.Labels)
+	stream, isUnnamed := streamOf(s.Labels, p.cluster.ReplicaLabels)
 	from, to := p.span.within(s.T)
 	if !isUnnamed || from == to || s.Kind != frame.Samples {
 		return nil

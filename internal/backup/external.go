@@ -29,6 +29,7 @@ const (
 type labelCheck struct {
 	*Job
 	given   map[string]string
+	extra   batch.ExtraReplicaLabels
 	metrics []string        // that the cluster has, sorted
 	absent  map[string]bool // the probes that it was found not to have
 }
@@ -41,9 +42,9 @@ type sighting struct {
 
 func (s sighting) any() bool { return s.plain || s.named || s.refusal != nil }
 
-func (j *Job) newLabelCheck(ctx context.Context, given map[string]string) (*labelCheck, error) {
-	metrics, err := j.metricNames(ctx)
-	return &labelCheck{Job: j, given: given, metrics: metrics, absent: map[string]bool{}}, err
+func (l *loader) newLabelCheck(ctx context.Context, given map[string]string) (*labelCheck, error) {
+	metrics, err := l.metricNames(ctx)
+	return &labelCheck{Job: l.Job, given: given, extra: l.cluster.ReplicaLabels, metrics: metrics, absent: map[string]bool{}}, err
 }
 
 // metricNames returns the cluster's metrics, sorted.
@@ -94,7 +95,7 @@ func (c *labelCheck) sight(ctx context.Context, b Block, metrics []string) (seen
 				return seen, err
 			}
 			for _, probe := range some {
-				one := c.judge(probe, having(stored, withoutReplica(probe)))
+				one := c.judge(probe, having(stored, c.withoutReplica(probe)))
 				seen = sighting{seen.plain || one.plain, seen.named || one.named, cmp.Or(seen.refusal, one.refusal)}
 				c.absent[probe.String()] = !one.any()
 			}
@@ -109,8 +110,8 @@ func (c *labelCheck) judge(probe labels.Labels, stored []labels.Labels) (seen si
 		var lacking []labels.Label
 		named := false
 		s.Range(func(l labels.Label) {
-			named = named || batch.NamesReplica(l.Name)
-			if _, said := c.given[l.Name]; !said && !probe.Has(l.Name) && !withoutReplica(probe).Has(l.Name) {
+			named = named || c.extra.NamesReplica(l.Name)
+			if _, said := c.given[l.Name]; !said && !probe.Has(l.Name) && !c.withoutReplica(probe).Has(l.Name) {
 				lacking = append(lacking, l)
 			}
 		})
@@ -129,10 +130,10 @@ func (c *labelCheck) judge(probe labels.Labels, stored []labels.Labels) (seen si
 }
 
 // withoutReplica returns the labels under which remote write stores a series.
-func withoutReplica(sent labels.Labels) labels.Labels {
+func (c *labelCheck) withoutReplica(sent labels.Labels) labels.Labels {
 	var list []labels.Label
 	sent.Range(func(l labels.Label) { list = append(list, l) })
-	batch.CutReplica(list)
+	c.extra.CutReplica(list)
 	return labels.New(list...).WithoutEmpty()
 }
 
@@ -178,7 +179,7 @@ const probesAtOnce = 50
 func (c *labelCheck) fetch(ctx context.Context, probes []labels.Labels) (found []labels.Labels, _ error) {
 	form := url.Values{}
 	for _, probe := range probes {
-		form.Add("match[]", withoutReplica(probe).String())
+		form.Add("match[]", c.withoutReplica(probe).String())
 	}
 	err := c.look(ctx, "/api/v1/series?"+form.Encode(), &found)
 	return found, err

@@ -62,8 +62,8 @@ func (s tenantStream) compare(o tenantStream) int {
 }
 
 // streamOf returns false if the labels name a replica. Only a backup has spare streams.
-func streamOf(lset labels.Labels) (tenantStream, bool) {
-	if slices.ContainsFunc(batch.ReplicaLabels[:], lset.Has) {
+func streamOf(lset labels.Labels, extra batch.ExtraReplicaLabels) (tenantStream, bool) {
+	if slices.ContainsFunc(batch.ReplicaLabels[:], lset.Has) || slices.ContainsFunc(extra, lset.Has) {
 		return tenantStream{}, false
 	}
 	stream, isUnnamed := parseStream(lset.Get(batch.StreamLabel))
@@ -102,7 +102,7 @@ func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bo
 	}
 	err = from(func(fill filler) error {
 		return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
-			return fill(ctx, lane, mover{sink, moves, isMovable})
+			return fill(ctx, lane, mover{sink, moves, isMovable, l.cluster.ReplicaLabels})
 		})
 	})
 	if err != nil {
@@ -197,10 +197,11 @@ type mover struct {
 	frame.Sink
 	moves     map[tenantStream]unnamedStream
 	isMovable func(labels.Labels) bool
+	extra     batch.ExtraReplicaLabels
 }
 
 func (m mover) Add(s *frame.Series) error {
-	own, isUnnamed := streamOf(s.Labels)
+	own, isUnnamed := streamOf(s.Labels, m.extra)
 	to, isChosen := m.moves[own]
 	isMoved := isUnnamed && isChosen && to != own.stream
 	if !isMoved || !m.isMovable(s.Labels) || s.Kind == frame.Doubts { // Doubts are about a whole series.

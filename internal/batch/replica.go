@@ -12,27 +12,41 @@ import (
 // operatorShard matches the name of a pod that scrapes a share of the targets other than the first.
 var operatorShard = regexp.MustCompile(`-shard-(\d+)-\d+$`)
 
-// NamesReplica reports whether a label tells apart the replicas of a pair. All but the first are the Prometheus Operator's.
-func NamesReplica(label string) bool {
-	return slices.Contains(ReplicaLabels[:], label)
-}
-
-// ReplicaLabels are those for which NamesReplica holds.
+// ReplicaLabels tell apart the replicas of a pair in every cluster. All but the first are the Prometheus Operator's.
 var ReplicaLabels = [...]string{"__replica__", "prometheus_replica", "thanos_ruler_replica"}
+
+// ExtraReplicaLabels are those that a cluster's gateways add to ReplicaLabels, such as Thanos' usual "replica". They are sorted.
+type ExtraReplicaLabels []string
+
+// NamesReplica reports whether a label is one of ReplicaLabels or of the extra ones.
+func (extra ExtraReplicaLabels) NamesReplica(label string) bool { return extra.position(label) >= 0 }
+
+// position orders the labels that name a replica. It is -1 for any other.
+func (extra ExtraReplicaLabels) position(label string) int {
+	if i := slices.Index(ReplicaLabels[:], label); i >= 0 {
+		return i
+	}
+	if i := slices.Index(extra, label); i >= 0 {
+		return len(ReplicaLabels) + i
+	}
+	return -1
+}
 
 // CutReplica empties the labels that name a replica, and returns their values. Where such a label alone tells the
 // Operator's shards apart, whose rules give the same series different values, prometheus_shard takes its place.
-func CutReplica(list []labels.Label) (replica string) {
-	var names [len(ReplicaLabels)]string
+func (extra ExtraReplicaLabels) CutReplica(list []labels.Label) (replica string) {
+	names := make([]string, 0, 8) // on the stack, unless there are many extra labels
+	names = append(names, make([]string, len(ReplicaLabels)+len(extra))...)
 	shardIsNamed := false
 	for _, l := range list {
 		shardIsNamed = shardIsNamed || l.Name == "prometheus_shard"
 	}
 	for i, l := range list {
-		if l.Value == "" || !NamesReplica(l.Name) {
+		position := extra.position(l.Name)
+		if l.Value == "" || position < 0 {
 			continue
 		}
-		names[slices.Index(ReplicaLabels[:], l.Name)] = l.Value
+		names[position] = l.Value
 		list[i].Value = ""
 		if m := operatorShard.FindStringSubmatch(l.Value); m != nil && !shardIsNamed {
 			list[i], shardIsNamed = labels.Label{Name: "prometheus_shard", Value: m[1]}, true

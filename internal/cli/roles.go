@@ -171,6 +171,7 @@ func (cmd nodeCmd) Run(c console) error {
 // gatewayFlags are those that `up` passes on to its gateways.
 type gatewayFlags struct {
 	NoCache bool `hidden:"" help:"For measuring what the result cache earns: keep no results."`
+	pairFlags
 	ruleFlags
 }
 
@@ -186,5 +187,7 @@ func (cmd gatewayCmd) Run(c console) error {
 	if err != nil {
 		return err
 	}
-	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache, Rules: cmd.rules()})
+	cfg := gateway.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache, Rules: cmd.rules()}
+	cfg.ReplicaLabels = cmd.replicaLabels()
+	return gateway.Run(ctx, cfg)
 }

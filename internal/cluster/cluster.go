@@ -60,6 +60,8 @@ type Member struct {
 	// BucketFlag and LocalRetentionFlag are its --bucket and --local-retention.
 	BucketFlag         string `json:"bucket_flag,omitempty"`
 	LocalRetentionFlag int64  `json:"local_retention_flag_ms,omitempty"`
+	// ReplicaLabelsFlag is a gateway's --replica-label, joined by commas.
+	ReplicaLabelsFlag string `json:"replica_labels_flag,omitempty"`
 	// DownSince is when a member that is down was last heard, by the clock of Map.Led.
 	DownSince int64 `json:"down_since_ms,omitempty"`
 	// WrittenOff says that the operator decommissioned it while it was down, and that it has not been heard since. Shards

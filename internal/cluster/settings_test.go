@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/level"
 )
 
 func TestTheDefaultTenantChangesOnlyWhenTheControllersAgree(t *testing.T) {
@@ -64,4 +65,18 @@ func TestTheDefaultTenantGetsOnlyANameThatWasFoundFree(t *testing.T) {
 	require.False(t, ask("shop").Pending())
 	require.Equal(t, [2]string{"anonymous"}, m.ReservedTenants())
 	require.Contains(t, m.IgnoredFlags()[0], "another tenant has that name")
+}
+
+func TestEveryGatewaysReplicaLabelsHoldOnceAllCanFollowThem(t *testing.T) {
+	m := &Map{Members: map[ID]Member{
+		"a": {ID: "a", Role: Gateway, ReplicaLabelsFlag: "rule_replica,replica", State: Down},
+		"b": {ID: "b", Role: Gateway},
+	}}
+	require.Empty(t, m.ReplicaLabels([]string{"ha"}))
+	require.Equal(t, []string{"The --replica-label of a has no effect until `tidemark upgrade finalize`."}, m.IgnoredFlags())
+
+	m.Reached = level.Grown
+	require.Equal(t, []string{"replica", "rule_replica"}, m.ReplicaLabels(nil))
+	require.Equal(t, []string{"ha", "replica", "rule_replica"}, m.ReplicaLabels([]string{"replica", "ha"}))
+	require.Empty(t, m.IgnoredFlags())
 }

@@ -67,6 +67,8 @@ type Description struct {
 	Streams bool `json:"streams"`
 	// Level is the cluster's. 0.4.0 and earlier leave it out.
 	Level level.Level `json:"level"`
+	// ReplicaLabels is each --replica-label that the gateways follow.
+	ReplicaLabels batch.ExtraReplicaLabels `json:"replica_labels,omitempty"`
 	// Generations counts the moves of each widened metric.
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Tenants are those of the request.
@@ -90,6 +92,8 @@ type Config struct {
 	Memory int64 // for all pages together
 	Now    func() time.Time
 	Quotas func(context.Context) (map[tenant.ID]limit.Quota, error) // may be nil
+	// ReplicaLabels is this gateway's --replica-label.
+	ReplicaLabels []string
 }
 
 // Server serves the routes.
@@ -152,7 +156,7 @@ func (s *Server) describe(h http.Header, r *http.Request, _ *cluster.Map) (_ []b
 	h.Set("Content-Type", "application/json")
 	return json.Marshal(Description{
 		Cluster: stampedID(m), Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true, Generations: generationsOf(m, scope),
-		Tenants: Tenants{Scope: scope, Default: m.Tenant()}, Quotas: quotas, Level: m.Level(),
+		Tenants: Tenants{Scope: scope, Default: m.Tenant()}, Quotas: quotas, ReplicaLabels: m.ReplicaLabels(s.cfg.ReplicaLabels), Level: m.Level(),
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type Config struct {
 	Controllers []string
 	NoCache     bool // for measuring what the result cache earns
 	Rules       RulesConfig
+	// ReplicaLabels name the replicas of a pair, besides batch.ReplicaLabels. None has a comma.
+	ReplicaLabels []string
 }
 
 // Run serves until ctx ends or the cluster turns the gateway away.
@@ -45,6 +48,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer p.Close()
 	// The notice covers two failed checks 2 s apart. All of it fits in the 30 s that Kubernetes allows.
 	p.Farewell = process.Farewell{Notice: 5 * time.Second, Finish: sched.MaxTimeout + 10*time.Second}
+	p.Self.ReplicaLabelsFlag = strings.Join(cfg.ReplicaLabels, ",")
 	agent, err := p.Join(cfg.Controllers)
 	if err != nil {
 		return err
@@ -55,7 +59,7 @@ func Run(ctx context.Context, cfg Config) error {
 	limits := newQuotas(p, agent, shards, present)
 	reads := loadReads(p)
 	writer := route.New(route.Config{
-		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
+		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir, ReplicaLabels: cfg.ReplicaLabels,
 		Self: p.Self.ID, AgreedNow: present.Now, Tenants: tenant.Of, Quotas: limits, DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
 	limits.writer = writer
@@ -104,7 +108,7 @@ func Run(ctx context.Context, cfg Config) error {
 	accounts.mount(handler)
 	costs{accounts, reader, now}.mount(handler)
 	(&cardinalityReader{reader: shards, now: now}).mount(handler)
-	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: now, Quotas: limits.inForce})
+	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: now, Quotas: limits.inForce, ReplicaLabels: cfg.ReplicaLabels})
 	registers, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, reader, shards, listed, inService, present}, handler)
 	defer stopRules()
 	limits.mirror.Store(registers)

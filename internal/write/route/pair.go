@@ -6,10 +6,28 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // Each replica of a pair has its own stream of a series, among which shards choose (see package store/dedup). A gateway only
 // puts the replica's name in batch.StreamLabel.
+
+// replicaLabels is the extra labels that name a replica under one map.
+type replicaLabels struct {
+	of    *cluster.Map
+	extra batch.ExtraReplicaLabels
+}
+
+// ReplicaLabels returns those that the cluster's gateways have been given.
+func (w *Writer) ReplicaLabels() batch.ExtraReplicaLabels {
+	m := w.cfg.Source.Map()
+	known := w.replicaLabels.Load()
+	if known == nil || known.of != m {
+		known = &replicaLabels{m, m.ReplicaLabels(w.cfg.ReplicaLabels)}
+		w.replicaLabels.Store(known)
+	}
+	return known.extra
+}
 
 // Origin is what a request's URL says about its sender.
 type Origin struct {
@@ -48,12 +66,20 @@ func (r *Request) sender(s *series) batch.Sender {
 	return batch.Sender{}
 }
 
-// keyByOrigin tells apart the series that have the same bytes, but to which the URL gives other labels.
+// keyByOrigin tells apart the series that have the same bytes, but to which the URL or a new --replica-label gives other labels.
 func (r *Request) keyByOrigin() {
-	if !r.keepLabel && !r.history && r.replicaName == "" {
+	r.replicaLabels = nil
+	if !r.keepLabel {
+		r.replicaLabels = r.w.ReplicaLabels()
+	}
+	isPlain := !r.keepLabel && !r.history && r.replicaName == ""
+	if isPlain && len(r.replicaLabels) == 0 {
 		return
 	}
 	origin := r.w.hasher.Sum([]byte(r.replicaName)).With(1)
+	for _, label := range r.replicaLabels {
+		origin = origin.Then(r.w.hasher.Sum([]byte(label)))
+	}
 	if r.keepLabel {
 		origin = origin.With(2)
 	}
@@ -72,7 +98,7 @@ func (r *Request) nameStream() {
 	}
 	name := r.replicaName
 	if !r.keepLabel {
-		name = batch.JoinNames(batch.CutReplica(r.list), name)
+		name = batch.JoinNames(r.replicaLabels.CutReplica(r.list), name)
 	}
 	if name != "" {
 		r.list = append(r.list, labels.Label{Name: batch.StreamLabel, Value: name})

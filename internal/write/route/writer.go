@@ -69,6 +69,8 @@ type Config struct {
 	DeletionsDir string
 	// Self is this gateway. If it is set, the others get copies of what DeletionsDir keeps.
 	Self cluster.ID
+	// ReplicaLabels is this gateway's --replica-label.
+	ReplicaLabels []string
 	// ScratchDir is where a request may keep a file while it lasts; the system's folder for that by default.
 	ScratchDir string
 	// Now is the machine's clock, and AgreedNow the nodes'. Either may be wrong, so a sample's time is refused for good only by both.
@@ -103,6 +105,8 @@ type Writer struct {
 	senderClock senderClock
 
 	pacer pacer
+
+	replicaLabels atomic.Pointer[replicaLabels]
 
 	series    table
 	described table // the metadata that the shards have
