@@ -25,6 +25,7 @@ const everyKind = `
 groups:
   - name: a
     interval: 1s
+    query_offset: 0s
     labels: {team: docks, tier: group}
     rules:
       - {record: "job:depth:sum", expr: "sum by (job) (depth)", labels: {tier: rule}}

@@ -86,7 +86,7 @@ func (x Routes) backtest(w http.ResponseWriter, r *http.Request) error {
 	var groups []*ruleset.Group
 	compile := x.withFile(func(_ http.ResponseWriter, _ *http.Request, file specs) error {
 		for _, spec := range file {
-			groups = append(groups, ruleset.Compile(req.namespace, spec, req.from))
+			groups = append(groups, ruleset.Compile(req.namespace, spec.At(x.Ruler.Level()), req.from))
 		}
 		return nil
 	})

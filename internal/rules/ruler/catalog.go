@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -32,7 +33,8 @@ type catalog struct {
 	namespaces map[string]compiledNamespace // by register key
 	groups     map[ruleset.Key]*ruleset.Group
 	tenants    map[string]tenantRules
-	oldest     int64 // the least storedGroup.Added
+	oldest     int64       // the least storedGroup.Added
+	level      level.Level // whose defaults the groups have
 }
 
 type compiledNamespace struct {
@@ -55,7 +57,7 @@ func (r *Ruler) catalog() *catalog { return r.compiled.Load() }
 func (r *Ruler) freshCatalog() *catalog {
 	r.compiling <- struct{}{}
 	defer func() { <-r.compiling }()
-	if r.edited.Swap(false) {
+	if r.edited.Swap(false) || r.catalog().level != r.cfg.Cluster.Level() {
 		r.compiled.Store(r.compile(r.catalog()))
 	}
 	return r.catalog()
@@ -65,7 +67,8 @@ func (r *Ruler) freshCatalog() *catalog {
 func (r *Ruler) catalogFor(ns ruleset.Namespace) *catalog {
 	c, reg := r.catalog(), r.mirror.Get(namespacePrefix+ns.String())
 	compiled, exists := c.namespaces[namespacePrefix+ns.String()]
-	if compiled.version == reg.Version || (!exists && len(reg.Value) == 0) {
+	isCurrent := compiled.version == reg.Version || (!exists && len(reg.Value) == 0)
+	if isCurrent && c.level == r.cfg.Cluster.Level() {
 		return c
 	}
 	return r.freshCatalog()
@@ -84,6 +87,10 @@ func (r *Ruler) keepCompiling(ctx context.Context) {
 
 func (r *Ruler) compile(old *catalog) *catalog {
 	c := &catalog{namespaces: map[string]compiledNamespace{}, groups: map[ruleset.Key]*ruleset.Group{}, tenants: map[string]tenantRules{}}
+	c.level = r.cfg.Cluster.Level()
+	if c.level != old.level {
+		old = &catalog{level: c.level}
+	}
 	byTenant := map[string][]*ruleset.Group{}
 	for _, reg := range r.mirror.List(namespacePrefix) {
 		compiled := old.namespaces[reg.Key]
@@ -121,7 +128,7 @@ func (r *Ruler) compileNamespace(reg register.Register, old *catalog) compiledNa
 	for _, s := range stored {
 		g := old.groups[ruleset.Key{Namespace: ns, Name: s.Name}]
 		if g == nil || g.Since != s.Since || !sameSpec(g.Spec, s.GroupSpec) {
-			g = r.compileGroup(ns, s.GroupSpec, s.Since)
+			g = r.compileGroup(ns, s.At(old.level), s.Since)
 		}
 		compiled.groups = append(compiled.groups, g)
 		compiled.oldest = min(cmp.Or(compiled.oldest, s.Added), s.Added)

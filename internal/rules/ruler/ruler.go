@@ -170,6 +170,9 @@ func (r *Ruler) Contain(work func()) error { return r.contain(work) }
 // Now returns the time by which rules are evaluated.
 func (r *Ruler) Now() time.Time { return r.cfg.Clock.Now() }
 
+// Level returns the feature level, whose defaults the groups have.
+func (r *Ruler) Level() level.Level { return r.cfg.Cluster.Level() }
+
 // Alertmanagers returns the URLs that alerts are sent to.
 func (r *Ruler) Alertmanagers() []string { return r.notifier.URLs() }
 

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -138,9 +139,23 @@ func (w *world) inflict(f faults, length time.Duration) {
 
 func (w *world) heal(length time.Duration) { w.inflict(faults{}, length) }
 
+// load gives a query_offset of 0s to each group that has none, since most tests count seconds from an event.
 func (g *gateway) load(file string) {
 	groups, err := ruleset.ParseFile([]byte(file))
 	require.NoError(g.t, err)
+	for i := range groups {
+		groups[i].QueryOffset = cmp.Or(groups[i].QueryOffset, new(model.Duration))
+	}
+	g.loadGroups(groups)
+}
+
+func (g *gateway) loadAsWritten(file string) {
+	groups, err := ruleset.ParseFile([]byte(file))
+	require.NoError(g.t, err)
+	g.loadGroups(groups)
+}
+
+func (g *gateway) loadGroups(groups []ruleset.GroupSpec) {
 	require.NoError(g.t, g.ruler.Edit(g.alive, ruleset.Namespace{Name: "test"}, func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error) { return groups, nil }))
 }
 

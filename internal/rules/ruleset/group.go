@@ -93,10 +93,17 @@ func (s Selector) String() string {
 
 // Compile prepares a group that ParseFile or ParseGroup has accepted.
 func Compile(ns Namespace, spec GroupSpec, since int64) *Group {
-	g := &Group{Key: Key{ns, spec.Name}, Spec: spec, Since: since, Offset: millis(spec.QueryOffset)}
+	g := &Group{Key: Key{ns, spec.Name}, Spec: spec, Since: since}
 	g.Hash = xxhash.Sum64String(g.Key.String())
 	g.Grid.Interval = millis(cmp.Or(spec.Interval, DefaultInterval))
 	g.Grid.Phase = int64(g.Hash % uint64(g.Grid.Interval))
+	if spec.QueryOffset != nil {
+		g.Offset = millis(*spec.QueryOffset)
+	}
+	if spec.delayed { // The evaluations move and the samples' times stay, so the switch leaves no uneven gap in a series.
+		g.Offset = DefaultOffset
+		g.Grid.Phase = (g.Grid.Phase + DefaultOffset) % g.Grid.Interval
+	}
 	namesakes := map[uint64]uint64{}
 	for i, s := range spec.Rules {
 		r := compileRule(g, s)

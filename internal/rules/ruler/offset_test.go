@@ -1,0 +1,63 @@
+package ruler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/level"
+)
+
+func TestOnlyAGroupThatRecordsAndSetsNoOffsetRunsBehind(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := newWorld(t, "a").gateways["a"]
+		g.loadAsWritten(`groups:
+- {name: plain, interval: 1s, rules: [{record: plain, expr: vector(1)}, {alert: Beside, expr: vector(1)}]}
+- {name: zero, interval: 1s, query_offset: 0s, rules: [{record: zero, expr: vector(1)}]}
+- {name: five, interval: 1s, query_offset: 5s, rules: [{record: five, expr: vector(1)}]}
+- {name: alerts, interval: 1s, rules: [{alert: Alone, expr: vector(1)}]}`)
+		time.Sleep(time.Minute)
+		for name, behind := range map[string]int64{"plain": 15_000, "Beside": 15_000, "zero": 0, "five": 5000, "Alone": 0} {
+			state := g.state(name)
+			require.Equal(t, behind, state.Done-state.SampledAt, name)
+			require.InDelta(t, time.Now().UnixMilli(), state.Done, 2000, name)
+		}
+	})
+}
+
+func TestFinalizingKeepsTheTimesOfSamplesAndTheAlerts(t *testing.T) {
+	for _, interval := range []string{"1s", "10s", "1m"} {
+		t.Run(interval, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				w.level = level.Mended
+				g := w.start("a", 0, nil)
+				g.loadAsWritten("groups: [{name: g, interval: " + interval + ", rules: [{record: one, expr: vector(1)}, {alert: On, expr: one}]}]")
+				time.Sleep(3 * time.Minute)
+				rule, _ := g.rule("one")
+				require.Zero(t, rule.Group.Offset)
+
+				// The second owner has not heard of the new level at first.
+				w.locked(func() { w.level = level.Grown })
+				time.Sleep(70 * time.Second)
+				g.kill()
+				w.locked(func() { w.level = level.Mended })
+				g = w.start("b", 0, nil)
+				time.Sleep(20 * time.Second)
+				w.locked(func() { w.level = level.Grown })
+				time.Sleep(3 * time.Minute)
+
+				state := g.state("one")
+				require.EqualValues(t, 15_000, state.Done-state.SampledAt)
+				samples := g.samples("one{}")
+				require.Equal(t, state.SampledAt, samples[len(samples)-1].T)
+				for i, p := range samples {
+					require.Equal(t, rule.Group.Grid.After(rule.Group.Since)+int64(i)*rule.Group.Grid.Interval, p.T)
+				}
+				require.False(t, g.hasResolved("On"))
+			})
+		})
+	}
+}
