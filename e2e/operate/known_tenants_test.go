@@ -70,17 +70,3 @@ func TestKnownATenantsOwnLoadsOfHistoryPassItsQuota(t *testing.T) {
 	reply := shop.Send(http.MethodPost, "/api/v1/write?history=true", teamScrape(0, time.Now()), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 	knownbug.Open(t, "history-passes-the-quota", errorIf(reply.Code == http.StatusNoContent, "2,000 present series got in under a quota of 10"))
 }
-
-// Pod 0 has had its last scrape. Prometheus sends its stale markers two intervals later.
-func TestKnownATargetThatHasJustGoneLeavesNoRoomForAnothersGrowth(t *testing.T) {
-	rig.Parallel(t)
-	shop, start := shopWithQuota(t, "--series", fmt.Sprint(2*seriesPerPod)), rig.Now(second)+5*rig.Minute
-	for scrape := range int64(4) {
-		require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{int(scrape % 2)}, start+scrape*30*second, 1)).Code)
-	}
-	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{0}, start+120*second, 1)).Code)
-	at := start + 150*second
-	grown := append(scrapeOfPods([]int{1}, at, 1), rig.Series(`more{instance="1",job="api"}`, at, at, 1, func(int) float64 { return 1 }))
-	reply := finalReply(shop, grown)
-	knownbug.Open(t, "label-change-loses-under-quota", errorIf(reply.Code == http.StatusBadRequest, reply.Body))
-}

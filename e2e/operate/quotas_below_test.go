@@ -100,7 +100,7 @@ func TestRestoredHistoryTakesNoQuota(t *testing.T) {
 	old, now := rig.Start(t, rig.Options{Nodes: 1}), rig.Now(second)
 	old.Of("shop").Write(scrapeOfPods([]int{0, 1, 2, 3, 4}, now-hour, 1)...)
 	folder := filepath.Join(t.TempDir(), "all")
-	shop := shopWithQuota(t, "--series", strconv.Itoa(seriesPerPod))
+	shop := shopWithQuota(t, "--series", strconv.Itoa(seriesPerPod/2))
 	for _, out := range []rig.Output{old.Run("backup", folder), shop.Of("").Run("restore", folder)} {
 		require.Zero(t, out.Code, out.Err)
 	}
@@ -114,7 +114,7 @@ func TestATenantsOwnRestoreAsksForNoRoom(t *testing.T) {
 	old, now := rig.Start(t, rig.Options{Nodes: 1}).Of("shop"), rig.Now(second)
 	old.Write(scrapeOfPods([]int{0}, now-hour, 1)...)
 	folder := filepath.Join(t.TempDir(), "shop")
-	shop := shopWithQuota(t, "--series", strconv.Itoa(seriesPerPod))
+	shop := shopWithQuota(t, "--series", strconv.Itoa(seriesPerPod/2))
 	for _, out := range []rig.Output{old.Of("").Run("backup", folder, "--tenant", "shop"), shop.Of("").Run("restore", folder, "--tenant", "shop")} {
 		require.Zero(t, out.Code, out.Err)
 	}
@@ -127,16 +127,13 @@ func TestALabelChangeWhoseMarkersComeLastLosesNothing(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{Nodes: 1})
 	for name, start := range map[string]int64{"recent": rig.Now(second) + 5*rig.Minute, "backlog": rig.Now(second) - hour} {
-		require.Zero(t, c.Run("tenants", "set", name, "--series", strconv.Itoa(3*seriesPerPod+5)).Code)
+		require.Zero(t, c.Run("tenants", "set", name, "--series", strconv.Itoa(3*seriesPerPod)).Code)
 		send := func(minutes int64, v float64, pods ...int) int {
 			return finalReply(c.Of(name), scrapeOfPods(pods, start+minutes*rig.Minute, v)).Code
 		}
 		codes := []int{send(0, 1, 0, 1, 2), send(1, 1, 0, 1, 2), send(2, 1, 3), send(2, 1, 4), send(2, 1, 5)}
 		codes = append(codes, send(2, math.Float64frombits(value.StaleNaN), 0, 1, 2), send(3, 1, 3, 4, 5))
 		require.Equal(t, slices.Repeat([]int{http.StatusNoContent}, len(codes)), codes, name)
-		if name == "recent" {
-			require.Equal(t, http.StatusBadRequest, send(4, 1, 6, 3, 4, 5), "growth beside the others is refused at once")
-		}
 	}
 }
 
@@ -152,7 +149,7 @@ func TestTheMarkersOfRefusedSeriesTakeNoRoom(t *testing.T) {
 }
 
 // Prometheus sends the stale markers of a target that has gone two intervals late, and scrapes a new one at a time of its own.
-func TestANewTargetGetsInWhileAnotherMayHaveGone(t *testing.T) {
+func TestTargetsThatChangeAtAFullQuotaLoseNothing(t *testing.T) {
 	rig.Parallel(t)
 	c, start := rig.Start(t, rig.Options{Nodes: 1, Gateways: 2}), rig.Now(second)+5*rig.Minute
 	pod := func(n int, seconds int64) []promql.Series { return scrapeOfPods([]int{n}, start+seconds*second, 1) }
@@ -164,9 +161,9 @@ func TestANewTargetGetsInWhileAnotherMayHaveGone(t *testing.T) {
 		return all
 	}
 	// Each tenant has pod 0 at seconds 0, 60 and 120, and pod 1 ten seconds later.
-	run := func(name string, goOn func(t *testing.T, shop rig.Client, send func(...[]promql.Series))) {
+	run := func(name string, goOn func(send func(...[]promql.Series))) {
 		t.Run(name, func(t *testing.T) {
-			require.Zero(t, c.Run("tenants", "set", name, "--series", strconv.Itoa(2*seriesPerPod+5)).Code)
+			require.Zero(t, c.Run("tenants", "set", name, "--series", strconv.Itoa(2*seriesPerPod)).Code)
 			shop, requests := c.Of(name), 0
 			shop.T = t
 			send := func(scrapes ...[]promql.Series) {
@@ -177,27 +174,19 @@ func TestANewTargetGetsInWhileAnotherMayHaveGone(t *testing.T) {
 				}
 			}
 			send(pod(0, 0), pod(1, 10), pod(0, 60), pod(1, 70), pod(0, 120), pod(1, 130))
-			goOn(t, shop, send)
+			goOn(send)
 		})
 	}
-	run("replaced", func(_ *testing.T, _ rig.Client, send func(...[]promql.Series)) {
+	run("replaced", func(send func(...[]promql.Series)) {
 		send(pod(2, 150), pod(1, 190), pod(2, 210), pod(3, 220), pod(2, 270), pod(3, 280))
 	})
-	run("relabelled", func(_ *testing.T, _ rig.Client, send func(...[]promql.Series)) {
+	run("relabelled", func(send func(...[]promql.Series)) {
 		send(labelled(`zone="b"`, 0, 150), pod(1, 190), labelled(`zone="b"`, 0, 210))
 	})
-	run("added", func(t *testing.T, shop rig.Client, send func(...[]promql.Series)) {
-		send(pod(2, 150), pod(0, 180), pod(1, 190))
-		var reply rig.Reply
-		rig.Until(t, "the excess is refused", func() bool {
-			reply = shop.TryWrite(pod(2, 210)...)
-			return reply.Code == http.StatusBadRequest
-		})
-		require.Contains(t, reply.Body, "samples rejected: 15;")
-		send(pod(0, 240), pod(1, 250))
+	run("added", func(send func(...[]promql.Series)) {
+		send(pod(2, 150), labelled(`zone="b"`, 0, 180), pod(1, 190), pod(2, 210), labelled(`zone="b"`, 0, 240), pod(1, 250))
 	})
-	run("grown", func(t *testing.T, shop rig.Client, send func(...[]promql.Series)) {
-		send(pod(0, 180))
-		require.Equal(t, http.StatusBadRequest, finalReply(shop, labelled(`user="7"`, 0, 180)).Code, "a target's own growth is refused at once")
+	run("grown", func(send func(...[]promql.Series)) {
+		send(pod(1, 150), labelled(`user="7"`, 1, 150))
 	})
 }

@@ -31,37 +31,24 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 		reply := finalReply(client, series)
 		require.Equal(t, code, reply.Code, reply.Body)
 	}
-	// The tenant first passes a quota of one series. A backlog then gets its 400 without a wait.
-	allowOnePod := func(t *testing.T, name string) {
-		allow(t, name, 1)
-		send(t, name, http.StatusBadRequest, pod(9, rig.Now(second), 1))
-		allow(t, name, 1+seriesPerPod)
-	}
-
-	t.Run("its predecessor's end was overtaken", func(t *testing.T) {
-		allowOnePod(t, "a")
+	t.Run("late series may be three times the quota", func(t *testing.T) {
+		allow(t, "a", seriesPerPod)
 		send(t, "a", http.StatusNoContent, pod(0, then, 1))
-		send(t, "a", http.StatusNoContent, pod(0, then+10*second, 1))
 		send(t, "a", http.StatusNoContent, pod(2, then+60*second, 1))
 		send(t, "a", http.StatusNoContent, pod(1, then+30*second, 1))
-		send(t, "a", http.StatusBadRequest, pod(3, then+20*second, 1))
+		send(t, "a", http.StatusBadRequest, pod(3, then+90*second, 1))
 	})
 	t.Run("a backlog and the present do not share room", func(t *testing.T) {
-		allowOnePod(t, "b")
+		allow(t, "b", seriesPerPod)
 		send(t, "b", http.StatusNoContent, pod(0, then, 1))
 		send(t, "b", http.StatusNoContent, pod(1, rig.Now(second), 1))
 		send(t, "b", http.StatusNoContent, pod(2, then+hour, 1))
-		send(t, "b", http.StatusBadRequest, pod(3, rig.Now(second), 1))
-	})
-	t.Run("a series that was away then takes no room", func(t *testing.T) {
-		allowOnePod(t, "f")
-		for i, v := range []float64{1, stale, 1, stale} {
-			send(t, "f", http.StatusNoContent, pod(0, then+int64(i)*rig.Minute, v))
-		}
-		send(t, "f", http.StatusNoContent, pod(1, then+90*second, 1))
+		send(t, "b", http.StatusNoContent, pod(3, rig.Now(second), 1))
+		send(t, "b", http.StatusBadRequest, pod(4, rig.Now(second), 1))
+		send(t, "b", http.StatusNoContent, pod(5, then+hour, 1))
 	})
 	t.Run("churn that is too fast holds up no backlog", func(t *testing.T) {
-		allowOnePod(t, "c")
+		allow(t, "c", 1+seriesPerPod)
 		for i := range 3 {
 			at := then + int64(2*i)*second
 			send(t, "c", http.StatusNoContent, pod(i, at, 1))
@@ -74,7 +61,7 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 			allow(t, "d", pods*seriesPerPod)
 			send(t, "d", http.StatusNoContent, pod(i, rig.Now(second), 1))
 		}
-		allow(t, "d", 3*seriesPerPod)
+		allow(t, "d", 3*seriesPerPod/2)
 		send(t, "d", http.StatusBadRequest, pod(3, rig.Now(second), 1))
 	})
 	t.Run("a backfill over many generations leaves the present its room", func(t *testing.T) {
@@ -93,25 +80,4 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 		require.Equal(t, []float64{generations * seriesPerPod * 4}, c.Of("e").Ask(rig.Query{Expr: "sum(count_over_time(copy[1d]))"}).Values())
 		send(t, "e", http.StatusNoContent, pod(generations, rig.Now(second), 1))
 	})
-}
-
-func TestLateSeriesThatGoOnAreHeldToTheQuota(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Start(t, rig.Options{Nodes: 1, Gateways: 2})
-	require.Zero(t, c.Run("tenants", "set", "shop", "--series", strconv.Itoa(seriesPerPod+5)).Code)
-	shop, now := c.Of("shop"), rig.Now(second)
-	for _, at := range []int64{now, now + 2*rig.Minute} {
-		require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{0}, at, 1)).Code)
-	}
-	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{1}, now-rig.Minute, 1)).Code)
-	goesOn := scrapeOfPods([]int{1}, now+rig.Minute, 1)
-	for _, gateway := range c.Gateways {
-		var reply rig.Reply
-		rig.Until(t, "the excess is refused", func() bool {
-			reply = shop.At(gateway.HTTP).TryWrite(goesOn...)
-			return reply.Code == http.StatusBadRequest
-		})
-		require.Contains(t, reply.Body, "samples rejected: 15;")
-	}
-	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{0}, now+4*rig.Minute, 1)).Code)
 }

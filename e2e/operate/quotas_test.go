@@ -32,13 +32,13 @@ func TestQuotasHoldOnEveryGateway(t *testing.T) {
 	second := first.At(c.Gateways[1].HTTP)
 	count := func() []float64 { return first.Ask(rig.Query{Expr: `count({job="j"})`}).Values() }
 
-	set("shop", "--series", "1000")
+	set("shop", "--series", "500")
 	first.Write(some(0, 900)...)
 	second.Write(some(0, 950)...)
 	for i, gateway := range []rig.Client{second, first} {
 		refusal := gateway.TryWrite(some(800+100*i, 1100+100*i)...)
 		require.Equal(t, http.StatusBadRequest, refusal.Code)
-		require.Contains(t, refusal.Body, "quota of 1000 series")
+		require.Contains(t, refusal.Body, "twice its quota of 500 series")
 		require.Equal(t, []float64{1000}, count())
 	}
 	c.Of("billing").Write(some(0, 1500)...)
@@ -47,7 +47,7 @@ func TestQuotasHoldOnEveryGateway(t *testing.T) {
 	began := now
 	now = rig.Now(rig.Second) // An old sample would be a backlog's, which waits.
 	require.Equal(t, http.StatusBadRequest, second.TryWrite(some(2000, 2001)...).Code)
-	set("shop", "--series", "1001")
+	set("shop", "--series", "501")
 	second.Write(some(2000, 2001)...)
 	now = began
 

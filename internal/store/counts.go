@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -70,16 +71,27 @@ type MetricCount struct {
 func (sh *Shard) EachMetricCount(scope tenant.Scope, visit func(MetricCount)) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
+	for _, count := range sh.metricCountsLocked(scope) {
+		visit(count)
+	}
+}
+
+func (sh *Shard) metricCountsLocked(scope tenant.Scope) iter.Seq2[*metric, MetricCount] {
 	bytes := float64(sh.unflushed)
 	for _, f := range sh.files {
 		bytes += float64(f.Size())
 	}
 	perSeries := bytes / float64(max(len(sh.live.series)-sh.live.streams, 1))
-	for m := range sh.live.metricsIn(scope) {
-		visit(MetricCount{
-			Name: m.name, Live: int64(m.live), Active: int64(m.active), Behind: int64(m.behind), Old: int64(m.old),
-			Bytes: int64(perSeries * float64(len(m.Slots))),
-		})
+	return func(yield func(*metric, MetricCount) bool) {
+		for m := range sh.live.metricsIn(scope) {
+			count := MetricCount{
+				Name: m.name, Live: int64(m.live), Active: int64(m.active), Behind: int64(m.behind), Old: int64(m.old),
+				Bytes: int64(perSeries * float64(len(m.Slots))),
+			}
+			if !yield(m, count) {
+				return
+			}
+		}
 	}
 }
 
@@ -126,7 +138,7 @@ func (sh *Shard) recount(now time.Time) {
 			continue
 		}
 		sh.live.tallies[slot].touched = false
-		v := sh.timesOf(slot)
+		v := sh.recalledTimesOf(slot)
 		isBorn := sh.live.tallies[slot].standing == 0 && !v.isHistory(now)
 		sh.eachStanding(slot, v, now, func(member uint32, to standing) { sh.setStanding(member, to, isBorn) })
 		c.late = sh.appendLate(c.late, slot, v, now)
@@ -312,7 +324,7 @@ func (sh *Shard) reviewFrom(from uint32, now time.Time, changed []uint32, late [
 		if isPlain && s.newest+silenceOf(s.gap).Milliseconds() >= nowMillis { // nearly all
 			continue
 		}
-		v, isOutdated := sh.timesOf(slot), false
+		v, isOutdated := sh.recalledTimesOf(slot), false
 		sh.eachStanding(slot, v, now, func(member uint32, to standing) {
 			isOutdated = isOutdated || sh.live.tallies[member].standing != to
 		})

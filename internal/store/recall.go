@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -18,19 +19,39 @@ type recollection struct {
 	stale  bool
 }
 
-// RecallEndings reads the last samples of those series that would pass for active at the time since only because this copy has
-// forgotten their last value and their interval. It takes one tenant or tenant.All. A Scale then goes by what it has found.
-func (sh *Shard) RecallEndings(ctx context.Context, scope tenant.Scope, since time.Time) error {
+// RecallEndings reads the last samples of those series that pass for active only because this copy has forgotten their last value
+// and their interval, and corrects the counts. It takes one tenant or tenant.All, and looks once after each opening, deletion or sweep.
+func (sh *Shard) RecallEndings(ctx context.Context, scope tenant.Scope, now time.Time) error {
+	var epoch [2]uint64
+	sh.reading(func() { epoch = [2]uint64{sh.sweeps, sh.deletions.lastSeen()} })
+	if done, _ := sh.recalled.Load(scope); done == epoch {
+		return nil
+	}
 	var samples Samples
-	for _, id := range sh.forgottenEndings(scope, since) {
+	for ids := range slices.Chunk(sh.forgottenEndings(scope, now), reviewRun) {
+		for _, id := range ids {
+			if err := sh.recallEnding(id, &samples); err != nil {
+				return err
+			}
+		}
+		sh.recountRecalled(ids, now)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := sh.recallEnding(id, &samples); err != nil {
-			return err
+	}
+	sh.recalled.Store(scope, epoch)
+	return nil
+}
+
+func (sh *Shard) recountRecalled(ids []ID, now time.Time) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for _, id := range ids {
+		if sh.live.byRef(id.ref) != nil {
+			sh.touch(id.ref.Slot())
 		}
 	}
-	return nil
+	sh.recount(now)
 }
 
 func (sh *Shard) forgottenEndings(scope tenant.Scope, since time.Time) (ids []ID) {
@@ -103,7 +124,7 @@ func (sh *Shard) recollectionOf(slot uint32) (recollection, bool) {
 // recalledTimesOf is timesOf with what RecallEndings has found.
 func (sh *Shard) recalledTimesOf(slot uint32) Vitals {
 	v := sh.timesOf(slot)
-	if v.Gap > 0 {
+	if _, _, hasValue := sh.live.at(sh.latestStream(slot)).last(); v.Gap > 0 || hasValue {
 		return v
 	}
 	if found, ok := sh.recollectionOf(slot); ok {

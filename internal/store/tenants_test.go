@@ -144,10 +144,25 @@ func TestASeriesThatHasEndedCountsAgainstNoQuotaAfterARestart(t *testing.T) {
 	sh.Reopen()
 	require.NoError(t, sh.RecallEndings(t.Context(), "a", now))
 	var sizes []store.MetricSize
-	sh.Weigh(func(s store.Scale) { sizes = slices.Collect(s.Metrics("a", 0, now)) })
+	sh.Weigh(func(s store.Scale) { sizes = slices.Collect(s.Metrics("a", 0)) })
 	require.Len(t, sizes, 1)
 	require.EqualValues(t, 2, sizes[0].Live)
 	require.EqualValues(t, 1, sizes[0].Active)
+}
+
+func TestABacklogCountsOnlyAtItsOwnTime(t *testing.T) {
+	sh, now := storetest.New(t), time.Now().UnixMilli()
+	const minute = 60_000
+	sh.AppendAll(ofTenant(t, "a", "__name__", "g", "pod", "old"), []int64{now - 60*minute, now - 59*minute}, []float64{1, 1})
+	sh.AppendAll(ofTenant(t, "a", "__name__", "g", "pod", "slow"), []int64{now - 6*minute - 1000, now - minute}, []float64{1, 1})
+	for at, want := range map[int64][2]int64{
+		0: {1, 1}, math.MinInt64: {1, 2}, now - 61*minute: {0, 0}, now - 60*minute: {0, 1}, now - 44*minute: {0, 1}, now - 43*minute: {0, 0},
+	} {
+		sh.Weigh(func(s store.Scale) {
+			size := slices.Collect(s.Metrics("a", at))[0]
+			require.Equal(t, want, [2]int64{size.Active, size.Live}, "active and live at %d", at)
+		})
+	}
 }
 
 func TestATenantsBytesCountWhatIsInNoFileYet(t *testing.T) {
@@ -157,7 +172,7 @@ func TestATenantsBytesCountWhatIsInNoFileYet(t *testing.T) {
 	}
 	bytes := func() (total int64) {
 		sh.Weigh(func(s store.Scale) {
-			for size := range s.Metrics("shop", 0, time.UnixMilli(1000)) {
+			for size := range s.Metrics("shop", 0) {
 				total += size.Bytes
 			}
 		})

@@ -16,7 +16,7 @@ import (
 
 // A gateway that has missed an edit of the quotas may later reach neither their shard nor a gateway that has it. So such an edit
 // leaves a notice of its version on every other shard. Whatever shard the gateway can still read, it then learns that its copy is old.
-// A notice is a register with no value, which the shard drops after register.TombstoneLife. Notices need level.Mended.
+// A notice is a register with no value, which the shard drops after register.TombstoneLife.
 
 const (
 	noticePrefix = quotasKey + "@"
@@ -25,9 +25,6 @@ const (
 )
 
 func (q *quotas) otherShards() (ids []cluster.ShardID) {
-	if !q.isMended() {
-		return nil
-	}
 	for _, i := range rand.Perm(len(q.agent.Map().Shards)) {
 		if id := cluster.ShardID(i); id != rulesShard {
 			ids = append(ids, id)

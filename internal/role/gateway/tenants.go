@@ -153,7 +153,7 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 	}
 	for _, size := range sizes {
 		line := lineOf(tenant.ID(size.Name))
-		line.Series = limit.Counted(size)
+		line.Series = size.Active
 		line.Bytes = size.Bytes
 	}
 	for id, quota := range limits {
@@ -256,7 +256,7 @@ func (t *tenants) Collect(out chan<- prometheus.Metric) {
 			continue
 		}
 		name := tenant.ID(size.Name).Name(defaultName)
-		out <- prometheus.MustNewConstMetric(tenantSeriesDesc, prometheus.GaugeValue, float64(limit.Counted(size)), name)
+		out <- prometheus.MustNewConstMetric(tenantSeriesDesc, prometheus.GaugeValue, float64(size.Active), name)
 		out <- prometheus.MustNewConstMetric(tenantBytesDesc, prometheus.GaugeValue, float64(size.Bytes), name)
 	}
 }

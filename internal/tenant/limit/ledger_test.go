@@ -2,241 +2,305 @@ package limit
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/bubble"
 )
 
-func claimOf(quota int64, series uint64) Claim {
-	return Claim{Quota: quota, New: true, Keys: []Key{{Lo: series}}}
+func (w *world) requireCause(want Cause, samples []sample) {
+	w.t.Helper()
+	refused, cause := w.send(false, samples)
+	require.Len(w.t, refused, len(samples))
+	require.Equal(w.t, want, cause)
+}
+
+// withRunaway leaves a tenant whose quota is 100 with 80 steady series, and 120 of a runaway.
+func (w *world) withRunaway() (steady, runaway []sample) {
+	steady, runaway = samplesOf("steady", 0, 80), samplesOf("runaway", 0, 500)
+	require.Equal(w.t, 380, w.write(steady, runaway))
+	return steady, runaway[:120]
+}
+
+func TestConcurrentWritersGetExactlyTheHeadroom(t *testing.T) {
+	for _, offered := range []int{2000, 6000} {
+		inWorld(t, 1000, func(w *world) {
+			var writers sync.WaitGroup
+			for range 8 {
+				writers.Go(func() {
+					for _, i := range w.rng.Perm(offered / 50) {
+						if lost := w.write(samplesOf("m", 50*i, 50)); lost > 0 && offered == 2000 {
+							t.Errorf("lost %d series", lost)
+						}
+					}
+				})
+			}
+			writers.Wait()
+			require.Equal(t, 2000, w.active())
+		})
+	}
+}
+
+// Each of these cost samples under an exact quota. The last list of a scrape has its markers.
+func TestChangesNearAQuotaLoseNothing(t *testing.T) {
+	a, b, c := samplesOf("m", 0, 100), samplesOf("m", 100, 100), samplesOf("m", 200, 100)
+	for change, scrapes := range map[string][][]sample{
+		"a label changes at the second scrape": {a, slices.Concat(b, markers(a)), b},
+		"a label changes at every scrape":      {a, slices.Concat(b, markers(a)), slices.Concat(c, markers(b)), slices.Concat(samplesOf("m", 300, 100), markers(c))},
+		"a target goes and another grows":      {a, a, slices.Concat(a[:50], b[:50]), slices.Concat(a[:50], b[:50], markers(a[50:]))},
+		"a target is added and another changes": {
+			a[:90], slices.Concat(a[:90], b[:50]), slices.Concat(a[:40], b[:50], c[:50], markers(a[40:90])), slices.Concat(a[:40], b[:50], c[:50]),
+		},
+	} {
+		inWorld(t, 100, func(w *world) {
+			for _, scrape := range scrapes {
+				require.Zero(t, w.keep(scrapeEvery, scrape), change)
+			}
+		})
+	}
+}
+
+func TestALabelChangeJustAfterARunawayLosesNothing(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		steady, runaway := w.withRunaway()
+		w.write(markers(samplesOf("runaway", 0, 500)))
+		require.Len(t, w.series, len(steady)+len(runaway), "the markers of refused series are stored")
+		require.Zero(t, w.write(samplesOf("steady", 80, 80), markers(steady), samplesOf("runaway", 1000, 20)))
+	})
 }
 
 func TestAnEndMakesRoomAtOnce(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 1000, 0, 1000))
-		require.Equal(t, Verdict{Refused: []Key{{Lo: 1000}}}, c.AskHome(t.Context(), claimOf(1000, 1000)))
-		c.ended = 1000
-		require.Zero(t, c.AskHome(t.Context(), claimOf(1000, 1000)))
-		require.Zero(t, c.try(t, 1000, 1000, 1000, 0))
+	inWorld(t, 100, func(w *world) {
+		_, runaway := w.withRunaway()
+		require.Equal(t, 5, w.write(samplesOf("runaway", 1000, 25), markers(runaway[:20])))
 	})
 }
 
-func TestAnOldCountAdmitsWhatFitsAndMakesTheRestWait(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 10, 0, 9))
-		c.down = true
-		require.Zero(t, c.AskHome(t.Context(), claimOf(10, 9)))
-		require.True(t, c.AskHome(t.Context(), claimOf(10, 10)).ForNow)
-	})
-}
-
-func TestAFailedWriteCostsNoOtherSeriesItsPlace(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.AskHome(t.Context(), claimOf(1, 7)))
-		require.True(t, c.try(t, 1, 0, 1, 0).ForNow)
-		require.Zero(t, c.write(t, 1, 0, 1))
-	})
-}
-
-func TestABacklogWaitsOnlyIfItFittedInItsOwnTime(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		for generation := range 3 {
-			require.Equal(t, Verdict{Watched: keysFrom(10*generation, 10)}, c.try(t, 10, 10*generation, 10, 1))
-			require.Equal(t, Verdict{Refused: []Key{{Lo: 99}}, ForNow: generation == 0}, c.try(t, 10, 99, 1, 1))
-			time.Sleep(overtakenFor)
-			require.Equal(t, Verdict{Refused: []Key{{Lo: 99}}}, c.try(t, 10, 99, 1, 1))
-			c.ended += 10
+func TestTheHeadroomEndsAfter15MinutesWhateverGatewaysRestart(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		steady, grown := samplesOf("steady", 0, 90), samplesOf("grown", 0, 15)
+		for range 7 {
+			require.Zero(t, w.keep(2*time.Minute, steady, grown))
+			w.replaceHome()
 		}
-		time.Sleep(time.Minute)
-		require.True(t, c.try(t, 10, 30, 10, 1).ForNow)
-		// It does not wait behind a sender that is on time, and churns past the quota.
-		require.Equal(t, 1, c.write(t, 10, 50, 1))
-		require.Equal(t, Verdict{Refused: []Key{{Lo: 30}}}, c.try(t, 10, 30, 1, 1))
+		grown = samplesOf("grown", 0, 16)
+		require.Zero(t, w.keep(90*time.Second, steady, grown))
+		w.replaceHome()
+		w.requireCause(Overdue, samplesOf("grown", 16, 1))
+		require.Zero(t, w.write(samplesOf("service", 0, 20), samplesOf("steady", 90, 5)))
+		time.Sleep(2 * time.Second)
+		w.replaceHome()
+		w.requireCause(AtCeiling, samplesOf("service", 20, 1))
+
+		w.write(markers(samplesOf("service", 0, 20)), markers(steady[:20]))
+		require.Zero(t, w.write(samplesOf("grown", 16, 100)), "a tenant that was back within its quota has its headroom again")
 	})
 }
 
-func TestAnOldCountLeavesRoomForSeriesThatMayHaveResumed(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 100, 0, 100))
-		c.ended = 100
-		require.Zero(t, c.write(t, 100, 100, 1))
-		c.ended = 0
-		time.Sleep(minCountAge)
-		require.Equal(t, 50, c.write(t, 100, 101, 50))
-	})
-}
-
-func TestAHomeThatCouldNeverCountAdmitsUpToTheQuota(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		c.down = true
-		require.Zero(t, c.AskHome(t.Context(), claimOf(1, 0)))
-		require.True(t, c.AskHome(t.Context(), claimOf(1, 1)).ForNow)
-	})
-}
-
-func TestARequestOfManyTimesOverTheQuotaIsJudgedInFewCounts(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 10, 0, 10))
-		claim, lateAt := Claim{Quota: 10, Computed: true}, map[Key]int64{}
-		for i := range 2000 {
-			claim.Keys = append(claim.Keys, Key{Lo: uint64(100 + i)})
-			lateAt[claim.Keys[i]] = int64(1+i) * time.Minute.Milliseconds()
+func TestARestartThatLosesTheStandingAddsNoRoom(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		w.withRunaway()
+		for i := range 3 {
+			w.write(samplesOf(fmt.Sprint("service", i), 0, 10), samplesOf("runaway", 500, 10))
+			time.Sleep(2 * time.Second)
+			w.change(func() { w.saved = nil })
+			w.replaceHome()
 		}
-		before := c.counts
-		require.Equal(t, Verdict{Refused: claim.Keys}, c.home.Refuse(t.Context(), claim, lateAt))
-		require.Less(t, c.counts-before, 25)
+		require.Equal(t, 120, w.active("runaway"))
+		require.Equal(t, 225, w.active())
 	})
 }
 
-func TestRecentSeriesWaitForTheEndsInABacklogToo(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 10, 0, 10))
-		c.behind = 1
-		require.True(t, c.try(t, 10, 10, 1, 0).ForNow)
-		require.Equal(t, 1, c.write(t, 10, 10, 1))
+func TestTheLargestMetricIsNotBlamedForAnothersGrowth(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		w.keep(time.Minute, samplesOf("large", 0, 95), samplesOf("runaway", 0, 50))
+		w.replaceHome()
+		require.Equal(t, 95, w.write(samplesOf("runaway", 0, 200)))
+		require.Zero(t, w.write(samplesOf("large", 95, 25)))
 	})
 }
 
-func TestABacklogThatIsOverTheQuotaSharesItsCounts(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 10, 0, 10))
-		for c.try(t, 10, 10, 1, 1).ForNow {
-			time.Sleep(time.Second)
-		}
-		before := c.counts
-		var requests sync.WaitGroup
-		for at := range int64(100) {
-			requests.Go(func() { c.home.Judge(t.Context(), Claim{Quota: 10, New: true, At: 2 + at, Keys: []Key{{Lo: 10}}}, 1) })
-		}
-		requests.Wait()
-		require.LessOrEqual(t, c.counts-before, 2)
-	})
-}
-
-func TestEachRolloutOfABacklogHasItsOwnWait(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 10, 0, 10))
-		for i := range 5 {
-			require.True(t, c.try(t, 10, 10+i, 1, 1).ForNow)
-			time.Sleep(overtakenFor / 2)
-			c.ended++
-			require.Equal(t, Verdict{Watched: keysFrom(10+i, 1)}, c.try(t, 10, 10+i, 1, 1))
-		}
-	})
-}
-
-func TestARequestOfManyTimesThatFitsIsJudgedInFewCounts(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 1000, 0, 1000))
-		c.ended = 1000
-		claim, lateAt := Claim{Quota: 1000}, map[Key]int64{}
-		for i := range 500 {
-			claim.Keys = append(claim.Keys, Key{Lo: uint64(1000 + i)})
-			lateAt[claim.Keys[i]] = int64(1 + i)
-		}
-		before := c.counts
-		require.Equal(t, Verdict{Watched: claim.Keys}, c.home.Refuse(t.Context(), claim, lateAt))
-		require.Less(t, c.counts-before, 5)
-	})
-}
-
-func TestOneLateSeriesHoldsUpNoLargerExcess(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 10, 0, 10))
-		c.behind = 1
-		verdict := c.try(t, 10, 10, 8, 0)
-		require.Len(t, verdict.Refused, 8)
-		require.False(t, verdict.ForNow)
-		time.Sleep(staysOver)
-		c.AskHome(t.Context(), Claim{Quota: 10, Age: time.Minute, Keys: []Key{{}}})
-		require.True(t, c.try(t, 10, 10, 8, 0).ForNow, "beside requests that were held up, it does")
-	})
-}
-
-// heldFor repeats a claim for eight series beside one that has just begun late, and returns how long it waits for its refusal.
-func heldFor(t *testing.T, age time.Duration) (held time.Duration) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 10, 0, 10))
-		c.behind, c.overdue = 1, 1
-		c.AskHome(t.Context(), Claim{Quota: 10, Age: time.Minute, Keys: []Key{{}}})
-		began := time.Now()
-		for c.AskHome(t.Context(), Claim{Quota: 10, New: true, Age: age + time.Since(began), Keys: keysFrom(10, 8)}).ForNow {
-			time.Sleep(100 * time.Millisecond)
-		}
-		held = time.Since(began).Truncate(time.Second)
-	})
-	return held
-}
-
-func keysFrom(first, n int) (keys []Key) {
-	for i := range n {
-		keys = append(keys, Key{Lo: uint64(first + i)})
-	}
-	return keys
-}
-
-func TestOneNewLateSeriesHoldsUpNoLargerExcess(t *testing.T) {
-	require.Equal(t, crossedFor, heldFor(t, 9*time.Second))
-	require.Equal(t, overtakenFor, heldFor(t, 11*time.Second), "the sender itself was held up")
-}
-
-func TestABackfillHoldsUpNoBacklog(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		for generation := range 5 {
-			keys := keysFrom(10*generation, 10)
-			require.Zero(t, c.AskHome(t.Context(), Claim{Quota: 10, New: true, Computed: true, At: int64(1 + generation), Age: time.Hour, Keys: keys}))
-			for _, k := range keys {
-				c.live[k] = true
+func TestALabelThatGrowsInManyMetricsLeavesTheQuarter(t *testing.T) {
+	inWorld(t, 2000, func(w *world) {
+		for id := range 7 {
+			var scrape []sample
+			for m := range 2 * savedMetrics {
+				scrape = append(scrape, samplesOf(fmt.Sprint("m", m), id, 1)...)
 			}
-			c.ended += 10
+			w.write(scrape)
 		}
-		require.Empty(t, c.try(t, 10, 50, 10, 9).Refused)
+		require.Equal(t, 4000, w.active())
+		time.Sleep(2 * time.Second)
+		w.replaceHome()
+		require.Equal(t, 1, w.write(samplesOf("service", 0, 501)))
+	})
+}
+
+func TestARunawayTakesNoRoomFromTheSeriesBehindItInARequest(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		w.send(false, slices.Concat(samplesOf("runaway", 0, 1000), samplesOf("steady", 0, 60)))
+		require.Equal(t, []int{60, 140}, []int{w.active("steady"), w.active("runaway")})
+	})
+}
+
+func TestRulesShareTheQuarterUnlessTheyAreTheRunaway(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		w.write(samplesOf("steady", 0, 100))
+		w.record(samplesOf("ALERTS", 0, 3))
+		w.keep(HeadroomLasts+time.Minute, samplesOf("steady", 0, 100), samplesOf("ALERTS", 0, 3))
+		require.Equal(t, 5, w.record(samplesOf("ALERTS", 3, 30)))
+	})
+	inWorld(t, 100, func(w *world) {
+		require.Equal(t, 300, w.record(samplesOf("copy", 0, 500)))
+		require.Zero(t, w.record(samplesOf("ALERTS", 0, 25)))
+	})
+}
+
+func TestARunawayWhoseTargetFlapsStopsAtThreeTimesTheQuota(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		runaway := samplesOf("runaway", 0, 2000)
+		for range 10 {
+			w.rng.Shuffle(len(runaway), func(i, j int) { runaway[i], runaway[j] = runaway[j], runaway[i] })
+			w.keep(scrapeEvery, runaway)
+			w.keep(scrapeEvery, markers(runaway))
+		}
+		require.LessOrEqual(t, len(w.series), 300)
+		w.write(runaway)
+		require.Zero(t, w.write(samplesOf("service", 0, 25)))
+	})
+}
+
+func TestARunawayGainsNothingByMakingItsSenderLag(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		steady, runaway := w.withRunaway()
+		then := time.Now()
+		w.keep(time.Minute, steady, runaway)
+		w.requireCause(AtTwice, dated(then, samplesOf("runaway", 1000, 50)))
+		require.Zero(t, w.write(dated(then, samplesOf("service", 0, 25))))
+	})
+}
+
+func TestALateRunawayLeavesThePresentItsQuarter(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		require.Equal(t, 700, w.write(dated(time.Now().Add(-time.Minute), samplesOf("runaway", 0, 1000))))
+		require.Zero(t, w.record(samplesOf("ALERTS", 0, 25)))
+	})
+}
+
+func TestALimitForEachMetricHasNoHeadroom(t *testing.T) {
+	for _, quota := range []int64{0, 1000} {
+		inWorld(t, quota, func(w *world) {
+			w.setQuota(Quota{Series: quota, SeriesPerMetric: 30})
+			require.Equal(t, 70, w.write(samplesOf("a", 0, 100), samplesOf("b", 0, 30)))
+			w.requireCause(MetricFull, samplesOf("b", 30, 1))
+			w.requireCause(MetricFull, dated(time.Now().Add(-time.Minute), samplesOf("b", 30, 1)))
+			require.Zero(t, w.write(samplesOf("b", 30, 10), markers(samplesOf("b", 0, 10))))
+		})
+	}
+}
+
+func TestNoKnownSeriesWaitsForACount(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		steady, runaway := w.withRunaway()
+		w.change(func() { w.slow = time.Hour })
+		for i := range w.gateways {
+			w.restart(i)
+		}
+		began := time.Now()
+		require.Zero(t, w.write(steady, runaway))
+		require.Less(t, time.Since(began), time.Second)
+
+		// Nor does one that shares its request with a new series.
+		began = time.Now()
+		var request sync.WaitGroup
+		request.Go(func() { w.try(false, slices.Concat(samplesOf("runaway", 1000, 1), steady[:1])) })
+		time.Sleep(time.Second)
+		w.change(func() { require.False(t, w.series[steady[0].key()].writtenAt.Before(began)) })
+		request.Wait()
+	})
+}
+
+func TestAnOutageRefusesNothingForGood(t *testing.T) {
+	inWorld(t, 10, func(w *world) {
+		require.Zero(t, w.write(samplesOf("m", 0, 19)))
+		w.change(func() { w.down = true })
+		time.Sleep(inFlight)
+		refused, verdict := w.try(false, samplesOf("m", 19, 2))
+		require.Len(t, refused, 1, "the last count admits what fits")
+		require.True(t, verdict.ForNow)
+	})
+}
+
+func TestAHomeThatCouldNeverCountAdmitsUpToTheBound(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.change(func() { w.down = true })
+		refused, verdict := w.try(false, samplesOf("m", 0, 3))
+		require.Len(t, refused, 1)
+		require.True(t, verdict.ForNow)
+	})
+}
+
+// The same happens to a series that has moved to another shard before it was counted.
+func TestAFailedWriteCostsNoOtherSeriesItsPlace(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		failed := Claim{Quota: 1, New: true, Keys: []Key{{Lo: 7}, {Lo: 8}}, Metrics: []Metric{MetricOf("m"), MetricOf("m")}}
+		require.Zero(t, w.AskHome(w.t.Context(), failed))
+		require.Zero(t, w.write(samplesOf("m", 0, 2)))
+	})
+}
+
+func TestSeriesThatComeBackCount(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		old := samplesOf("m", 0, 200)
+		w.keep(scrapeEvery, old)
+		w.keep(scrapeEvery, markers(old))
+		w.keep(scrapeEvery, old)
+		require.Equal(t, 50, w.write(samplesOf("m", 200, 50)))
+	})
+}
+
+func TestWhatCameWhileAQuotaWasHigherCounts(t *testing.T) {
+	inWorld(t, 1000, func(w *world) {
+		require.Zero(t, w.write(samplesOf("m", 0, 500)))
+		w.setQuota(Quota{Series: 100})
+		w.requireCause(AtTwice, samplesOf("m", 500, 1))
+		w.requireCause(AtCeiling, samplesOf("other", 0, 1))
+		require.Zero(t, w.write(samplesOf("m", 0, 500)))
 	})
 }
 
 func TestAClaimDoesNotWaitForACountPastItsDeadline(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		c.slow = countTimeout
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	inWorld(t, 10, func(w *world) {
+		w.change(func() { w.slow = time.Hour })
+		ctx, cancel := context.WithTimeout(w.t.Context(), time.Second)
 		defer cancel()
 		began := time.Now()
-		require.True(t, c.home.Judge(ctx, claimOf(10, 0), 1).ForNow)
+		require.True(t, w.gateways[0].limits.Judge(ctx, Claim{Quota: 10, New: true, Keys: []Key{{}}}, w.term).ForNow)
 		require.Equal(t, time.Second, time.Since(began))
-		time.Sleep(countTimeout)
 	})
 }
 
-func TestAnExcessOfThePresentCostsABacklogNothing(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newShards()
-		require.Zero(t, c.write(t, 10, 0, 10))
-		c.younger = 10
-		c.slow = time.Second
-		var claims sync.WaitGroup
-		for range 2 { // The count for the second begins after the backlog's claim has arrived.
-			claims.Go(func() { c.home.Judge(t.Context(), claimOf(10, 98), 1) })
-			time.Sleep(time.Millisecond)
-		}
-		require.Empty(t, c.home.Judge(t.Context(), Claim{Quota: 10, New: true, At: 1, Keys: keysFrom(99, 1)}, 1).Refused)
-		claims.Wait()
-	})
+func TestARunawaysRequestsShareTheirCounts(t *testing.T) {
+	for _, age := range []time.Duration{0, time.Hour} {
+		inWorld(t, 10, func(w *world) {
+			then := time.Now().Add(-age)
+			w.write(dated(then, samplesOf("m", 0, 50)))
+			w.change(func() { w.counts = 0 })
+			var requests sync.WaitGroup
+			for i := range 100 {
+				requests.Go(func() { w.requireRefused(dated(then, samplesOf("m", 100+i, 1))) })
+			}
+			requests.Wait()
+			w.change(func() { require.Less(t, w.counts, 15, age) })
+		})
+	}
+}
+
+func (w *world) requireRefused(samples []sample) {
+	if lost := w.write(samples); lost != len(samples) {
+		w.t.Errorf("%d of %d series got in", len(samples)-lost, len(samples))
+	}
 }

@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -46,4 +47,54 @@ func TestRecordedSamplesTakeUpToHalfOfATenantsRate(t *testing.T) {
 			require.Equal(t, c.taken == c.offered, taken == c.offered*seconds, "only a tenant over its quota waits")
 		})
 	}
+}
+
+func TestARateIsTheSameThroughAnyNumberOfGateways(t *testing.T) {
+	const rate, batch, seconds = 1000, 500, 300
+	for _, gateways := range []int{1, 2, 8} {
+		all, stored, now := make([]Rates, gateways), 0, time.Unix(0, 0)
+		for tick := range seconds * 100 {
+			now = now.Add(10 * time.Millisecond)
+			for i := 0; i < gateways && tick%50 == 0; i++ {
+				totals := map[string]map[tenant.ID]int64{}
+				for k := range all {
+					totals[strconv.Itoa(k)] = all[k].Totals()
+				}
+				delete(totals, strconv.Itoa(i))
+				all[i].Hear(totals, map[tenant.ID]Quota{"a": {SamplesPerSecond: rate}}, now)
+			}
+			if g := &all[tick%gateways]; g.Wait("a", rate, now) == 0 {
+				g.Spend("a", rate, batch, now)
+				stored += batch
+			}
+		}
+		require.InEpsilon(t, rate*(seconds+burst.Seconds()), stored, 0.02, "%d gateways", gateways)
+	}
+}
+
+func TestAPauseInventsNoDebt(t *testing.T) {
+	const rate = 1000
+	for _, lag := range []int64{0, 40} { // The pause may come between asking and hearing.
+		var r Rates
+		hear := func(asked, heard int64) {
+			r.Hear(map[string]map[tenant.ID]int64{"g": {"a": asked * rate}}, map[tenant.ID]Quota{"a": {SamplesPerSecond: rate}}, time.Unix(heard, 0))
+			require.Zero(t, r.Wait("a", rate, time.Unix(heard, 0)))
+		}
+		hear(1, 1)
+		hear(2, 2)
+		hear(43-lag, 43)
+		hear(44, 44)
+	}
+}
+
+func TestWhatCannotWaitRunsUpNoDebt(t *testing.T) {
+	const rate = 1000
+	var r Rates
+	now := time.Unix(1, 0)
+	r.SpendSavings("a", rate, 1_000_000, now)
+	r.Spend("a", rate, 5*rate, now)
+	require.Zero(t, r.Wait("a", rate, now))
+	r.Spend("a", rate, rate, now)
+	r.SpendSavings("a", rate, 1_000_000, now)
+	require.Equal(t, time.Second, r.Wait("a", rate, now))
 }

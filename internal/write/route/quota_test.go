@@ -20,10 +20,9 @@ type undecided struct{}
 
 func (undecided) SpendRecorded(tenant.ID, int) {}
 func (undecided) Spend(tenant.ID, int, bool)   {}
-func (undecided) NoteSample(tenant.ID, int64)  {}
-func (undecided) SeriesQuota(tenant.ID) int64  { return 1 }
+func (undecided) LimitsSeries(tenant.ID) bool  { return true }
 
-func (undecided) Refuse(ctx context.Context, _ tenant.ID, _ int64, _ []route.Newcomer, _ route.Asking) route.Admission {
+func (undecided) Refuse(ctx context.Context, _ tenant.ID, _ []route.Newcomer, _ route.Asking) route.Admission {
 	pulse.Sleep(ctx, 5*time.Second)
 	return route.Admission{Refused: []bool{true}, ForNow: true}
 }

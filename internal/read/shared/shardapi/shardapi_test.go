@@ -18,7 +18,6 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/sched"
-	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire/wiretest"
 )
 
@@ -59,8 +58,8 @@ func examples() []message {
 			{Labels: lset, T: []int64{1, 5}, V: []float64{1, 0}, H: []*histogram.FloatHistogram{nil, h}},
 		}},
 		&LookupRequest{Kind: LookupLabelValues, Name: "job", Matchers: [][]*labels.Matcher{ms}, End: 5, Limit: 3, Shards: []cluster.ShardID{2}, Pins: pins,
-			Targets: []tenant.Target{1, 1 << 63}},
-		&LookupResponse{PlanVersion: 2, Shards: attests, Grids: grids, Series: []labels.Labels{lset}, Strings: []string{"a"}, Targets: []tenant.Target{7},
+			Audit: true},
+		&LookupResponse{PlanVersion: 2, Shards: attests, Grids: grids, Series: []labels.Labels{lset}, Strings: []string{"a"},
 			Metadata: []Metadata{{Metric: "up", Metadata: metadata.Metadata{Type: "gauge", Unit: "u", Help: "h"}}}},
 		&NewsRequest{Shard: 3, Since: pos, Age: time.Second},
 		&News{Position: pos, Gap: true, Uptime: 5},
