@@ -22,10 +22,11 @@ import (
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/bucket/object/objecttest"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/wire"
 )
 
-var seeds = flag.Int("seeds", 12, "how many worlds to simulate")
+var seeds = flag.Int("seeds", suite.Size(3, 12), "how many worlds to simulate")
 
 const (
 	simSteps = 5000

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // released is the default layout of 0.3.0. No metric is too large for it, so it shows what moves and readers achieve with no widening.
@@ -187,7 +188,7 @@ func TestZoneIsLostAndComesBack(t *testing.T) {
 
 func TestRandomHistoriesKeepTheRules(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(20) {
+	for seed := range suite.Size[uint64](4, 20) {
 		w := newWorld(t, seed, small, 6, 0)
 		for range 40 {
 			nodes := w.nodes()

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/suite"
 )
 
 const (
@@ -293,7 +294,7 @@ func TestALeavingNodeWaitsForItsZonesRestart(t *testing.T) {
 func TestRandomHistoriesOnTightDisks(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{533, 1067, 1634} // In these, a node is promised a copy of a shard whose last holder then dies.
-	for seed := range uint64(40) {
+	for seed := range suite.Size[uint64](6, 40) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // A summarySet has a bit for each of 64 expressions on a shard.
@@ -109,7 +110,7 @@ func changeHotShard(w *world, round func()) {
 }
 
 func TestEverySummaryIsCoveredWhileHoldersComeAndGo(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range suite.Size[uint64](3, 12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, placement.Layout{Shards: 1, Spread: 1}, 24, []int{0, 3, 8}[seed%3])

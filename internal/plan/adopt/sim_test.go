@@ -9,9 +9,10 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/suite"
 )
 
-var seeds = flag.Uint64("seeds", 1000, "the number of histories to simulate")
+var seeds = flag.Uint64("seeds", suite.Size[uint64](200, 1000), "the number of histories to simulate")
 
 // bug is a mistake planted in the simulated caller, which the simulation must catch.
 type bug int
@@ -297,6 +298,7 @@ func TestNoMemberEverReverts(t *testing.T) {
 }
 
 func TestSimulationCatchesPlantedBugs(t *testing.T) {
+	suite.Large(t)
 	history := simHistory(t)
 	for name, b := range map[string]bug{
 		"trusting its own disk": trustOwnDisk, "using a version before a witness has it": skipWitnesses,

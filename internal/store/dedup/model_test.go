@@ -11,10 +11,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 var (
-	worlds     = flag.Uint64("worlds", 4000, "how many seeds the model tries")
+	worlds     = flag.Uint64("worlds", suite.Size[uint64](500, 4000), "how many seeds the model tries")
 	firstWorld = flag.Uint64("first-world", 0, "the first of those seeds")
 )
 

@@ -16,9 +16,10 @@ import (
 
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
-var worlds = flag.Int("worlds", 120, "how many seeds the model of senders runs")
+var worlds = flag.Int("worlds", suite.Size(15, 120), "how many seeds the model of senders runs")
 
 // world is one or two scopes that write a metric of one name. Each has one or more lines of processes with equal resources:
 // those of a line run one after the other, and the lines side by side.

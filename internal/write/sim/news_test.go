@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/read/gateway/hint"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // checkEpoch holds in every world, whatever the clocks and leases say. A replica that lacks an acknowledged write is in an earlier
@@ -275,6 +276,7 @@ func TestRandomLossesOfTheControllersLogWithReadsByTheNews(t *testing.T) {
 }
 
 func TestPlantedBugsInReadsByTheNewsAreCaught(t *testing.T) {
+	suite.Large(t)
 	for name, b := range map[string]newsBugs{
 		"acknowledging before the news":     {ackBeforeNews: true},
 		"telling the epoch of the entry":    {epochOfEntry: true},

@@ -12,10 +12,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 var (
-	seeds = flag.Uint64("seeds", 150, "how many seeds each random test runs")
+	seeds = flag.Uint64("seeds", suite.Size[uint64](10, 150), "how many seeds each random test runs")
 	first = flag.Uint64("first", 1, "the first of them")
 	story = flag.Bool("story", false, "log what happens")
 )

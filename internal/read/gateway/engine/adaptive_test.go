@@ -19,9 +19,10 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/suite"
 )
 
-var adaptations = flag.Uint64("adaptations", 2, "how many boards of random queries to repeat")
+var adaptations = flag.Uint64("adaptations", suite.Size[uint64](1, 2), "how many boards of random queries to repeat")
 
 // awkwardRanges and awkwardInstants are the forms that shards cannot evaluate whole, or whose times move unusually.
 var (

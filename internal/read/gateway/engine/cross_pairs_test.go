@@ -16,9 +16,10 @@ import (
 
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
-var pairCrossings = flag.Uint64("pair-crossings", 4, "how many random crossings to try with replicas")
+var pairCrossings = flag.Uint64("pair-crossings", suite.Size[uint64](1, 4), "how many random crossings to try with replicas")
 
 // TestFeaturesCrossedWithReplicas is TestFeaturesCrossed over series that several replicas send, each with its own troubles.
 // Nothing expires, since near the floor the choice may or may not count expired samples.

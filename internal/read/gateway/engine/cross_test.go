@@ -23,10 +23,11 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var (
-	crossings = flag.Uint64("crossings", 24, "how many random crossings to try")
+	crossings = flag.Uint64("crossings", suite.Size[uint64](6, 24), "how many random crossings to try")
 	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first crossing")
 )
 

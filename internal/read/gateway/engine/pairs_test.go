@@ -19,9 +19,10 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
-var pairSeeds = flag.Uint64("pair-seeds", 8, "how many random histories of replicas to try")
+var pairSeeds = flag.Uint64("pair-seeds", suite.Size[uint64](2, 8), "how many random histories of replicas to try")
 
 // A pairWorld receives the requests of some replicas. Its oracle has what dedup.Choose shows of all that has arrived.
 type pairWorld struct {
@@ -132,7 +133,8 @@ func reorder(r *rand.Rand, requests []storetest.Request, order int, longest int6
 }
 
 func TestAThousandOrdersOfAPairsRequestsGiveEqualAnswers(t *testing.T) {
-	const worlds, ordersInEach = 40, 25
+	const ordersInEach = 25
+	worlds := suite.Size(4, 40)
 	sc := storetest.Scrapes{Replicas: []string{"a", "b"}, Targets: 1, Start: noon, Interval: 15 * second, Count: 48, FaultOneIn: 15}
 	requests := storetest.RandomReplicas(rand.New(rand.NewPCG(*firstSeed, 3)), sc)
 	length := int64(sc.Count) * sc.Interval

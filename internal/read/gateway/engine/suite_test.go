@@ -29,7 +29,7 @@ import (
 // annotations included. It must then meet the suite's expectation too, unless whySkip gives a reason for that single
 // query.
 func TestPrometheusSuite(t *testing.T) {
-	s := &suite{
+	s := &suiteEngine{
 		plain:    stock(promqltest.TestParserOpts),
 		featured: promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery),
 		demand:   demand.New(demand.Config{}),
@@ -88,7 +88,7 @@ func (a *twinAppender) Append(ref storage.SeriesRef, ls labels.Labels, st, t int
 	return a.AppenderV2.Append(ref, ls, st, t, v, h, fh, opts)
 }
 
-type suite struct {
+type suiteEngine struct {
 	plain    *promql.Engine
 	featured *promql.Engine // what the suite was written for
 	demand   *demand.Table  // one for all gateways, since it is large
@@ -98,16 +98,16 @@ type suite struct {
 	skipped map[string]int // by reason
 }
 
-func (s *suite) NewInstantQuery(_ context.Context, q storage.Queryable, _ promql.QueryOpts, text string, ts time.Time) (promql.Query, error) {
+func (s *suiteEngine) NewInstantQuery(_ context.Context, q storage.Queryable, _ promql.QueryOpts, text string, ts time.Time) (promql.Query, error) {
 	return finished{result: s.run(q.(*twinStorage), engine.Request{Query: text, End: ts.UnixMilli()})}, nil
 }
 
-func (s *suite) NewRangeQuery(_ context.Context, q storage.Queryable, _ promql.QueryOpts, text string, start, end time.Time, step time.Duration) (promql.Query, error) {
+func (s *suiteEngine) NewRangeQuery(_ context.Context, q storage.Queryable, _ promql.QueryOpts, text string, start, end time.Time, step time.Duration) (promql.Query, error) {
 	req := engine.Request{Query: text, Start: start.UnixMilli(), End: end.UnixMilli(), Step: step.Milliseconds()}
 	return finished{result: s.run(q.(*twinStorage), req)}, nil
 }
 
-func (s *suite) run(data *twinStorage, req engine.Request) *promql.Result {
+func (s *suiteEngine) run(data *twinStorage, req engine.Request) *promql.Result {
 	s.queries.Add(1)
 	if data.g == nil {
 		data.g = data.w.gateway(engine.Config{Syntax: promqltest.TestParserOpts, Demand: s.demand})

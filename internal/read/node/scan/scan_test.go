@@ -25,6 +25,7 @@ import (
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 const (
@@ -347,7 +348,7 @@ func TestScanReportsItsCostAndStopsWhenCancelled(t *testing.T) {
 
 var moreSeeds = flag.Uint64("seeds", 0, "run each random test with this many seeds")
 
-func seedCount(usual uint64) uint64 { return cmp.Or(*moreSeeds, usual) }
+func seedCount(usual uint64) uint64 { return cmp.Or(*moreSeeds, suite.Size((usual+3)/4, usual)) }
 
 func TestMeanOfHistogramsSurvivesOverflow(t *testing.T) {
 	seeds(t, 6, func(t *testing.T, r *rand.Rand) {

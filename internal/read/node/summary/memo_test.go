@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/read/node/summary/memo"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // kin is a history whose summaries have few expressions, and in which anything may happen in the middle of a visit. Its reads
@@ -145,6 +146,7 @@ func TestSharedWorkEqualsScanEqualsPrometheus(t *testing.T) {
 }
 
 func TestHistoriesCatchAMemoThatIsKeptTooLong(t *testing.T) {
+	suite.Large(t)
 	for seed := range uint64(64) {
 		k := newKin(t, seed)
 		k.forgetful = true

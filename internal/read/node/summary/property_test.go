@@ -19,9 +19,10 @@ import (
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/suite"
 )
 
-var seeds = flag.Int("seeds", 16, "number of random histories")
+var seeds = flag.Int("seeds", suite.Size(4, 16), "number of random histories")
 
 // source is a series that is being written.
 type source struct {
