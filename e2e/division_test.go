@@ -11,9 +11,11 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestNoPanelLeavesItsSummaryWhileAHotShardsKeepersChange(t *testing.T) {
+	suite.Large(t)
 	rig.WithACore(t)
 	c := rig.Start(t, rig.Options{Nodes: 9, Shards: 1, Spread: 1})
 	end := rig.Now(scrape)

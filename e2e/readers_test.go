@@ -11,11 +11,13 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // One shard has all the reads, so it must outgrow its three replicas. Each series counts once throughout, also when its holders die.
 // No node is hot below a tenth of a core, so three of them need about a core together with the gateway and the checks.
 func TestAHotShardGainsReaders(t *testing.T) {
+	suite.Large(t)
 	rig.WithACore(t)
 	gainReaders(t, rig.Start(t, rig.Options{Nodes: 9, Shards: 1, Spread: 1}), func(c *rig.Cluster, reader string) {
 		c.Restart(c.Member(reader))
@@ -24,6 +26,7 @@ func TestAHotShardGainsReaders(t *testing.T) {
 }
 
 func TestAHotShardGainsReadersInThreeZonesAndOutlivesOne(t *testing.T) {
+	suite.Large(t)
 	rig.WithACore(t)
 	zones, flags := map[string]int{}, map[string][]string{}
 	for i := range 9 {

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bucket"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var (
@@ -45,6 +46,7 @@ type dynasty struct {
 
 // Each cluster meets faults under load, is destroyed with no warning, and is restored at another size.
 func TestGenerationsKeepAllThatWasReportedAsSaved(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	isLive := 0 < *localRetention && *localRetention < time.Minute
 	d := &dynasty{t: t, rng: rand.New(rand.NewPCG(*seed, 99)), gate: startGate(t), teams: newTeams(*seed, isLive)}

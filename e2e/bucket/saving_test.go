@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // quick makes checkpoints, compactions and the collection of garbage happen within a test.
@@ -63,6 +64,7 @@ func awaitSaved(c rig.Client) {
 }
 
 func TestAllThatWasReportedAsSavedSurvivesTheCluster(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	b := newFolder(t)
 	old := rig.Start(t, rig.Options{Nodes: 4, Shards: 32, Spread: 4, Flags: saving(b.url(), quick...)})

@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestABackupThatCannotReachTheRulesIsNotWhole(t *testing.T) {
@@ -43,6 +44,7 @@ func TestABackupThatCannotReachTheRulesIsNotWhole(t *testing.T) {
 
 // The cluster has another replica's scrapes of one of shop's targets, and lacks one of billing's samples. All else is the same.
 func TestARestoreChoosesAStreamForEachTenant(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	from, to, end := startWithDefault(t, "payroll"), startWithDefault(t, "payroll"), rig.Now(minute)
 	var same []promql.Series

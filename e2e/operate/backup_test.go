@@ -24,6 +24,7 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/backup"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // through returns a client whose requests first go to before, which passes on those that it does not answer.
@@ -219,6 +220,7 @@ func TestRestoreNeedsTheAdminTokenAndAccountsForEverySample(t *testing.T) {
 }
 
 func TestManyShortSeriesPassThroughTheSmallestGateway(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	small := rig.Options{Nodes: 1, Shards: 1, Spread: 1, Gateways: 2, Flags: map[string][]string{"controller": {"--nodes", "1"}, "gateway-2": {"--memory", "32MiB"}}}
 	from, to, now := rig.Start(t, small), rig.Start(t, small), rig.Now(second)

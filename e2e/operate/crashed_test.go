@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var writeCrashed = flag.Bool("write-crashed", false, "write the fixture of TestAClusterThatHistogramsCrashedStarts; only in a checkout of 0.2.0")
@@ -74,6 +75,7 @@ func checkTroublemakers(c rig.Client) {
 
 // The fixture's plan has summaries of the sums, so every node meets those histograms as it starts.
 func TestAClusterThatHistogramsCrashedStarts(t *testing.T) {
+	suite.Large(t)
 	if *writeCrashed {
 		makeCrashed(t)
 		return

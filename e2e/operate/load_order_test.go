@@ -12,11 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // Each replica's scrapes come by three ways that overlap: the oldest by import, the middle ones by restore, and the newest by
 // remote write. A summary and the caches are in use from the first of those on.
 func TestAnyOrderOfImportsRestoresAndWritesGivesEqualAnswers(t *testing.T) {
+	suite.Large(t)
 	eachWorld(t, func(t *testing.T, w world) {
 		targets := make([]target, modelSeries)
 		for i := range targets {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // peakMiB returns the most resident memory that a process has had.
@@ -38,6 +39,7 @@ func TestManyListsOfTheRulesStayWithinMemory(t *testing.T) {
       description: 'Pod {{ $labels.namespace }}/{{ $labels.pod }} ({{ $labels.container }}) is waiting on cluster {{ $labels.cluster }}.'
       runbook_url: https://runbooks.example/runbooks/kubernetes/kubepodcrashlooping
       summary: Pod is crash looping.`
+	suite.Large(t)
 	rig.WithACore(t)
 	c := rig.Start(t, rig.Options{Flags: map[string][]string{"gateway": {"--memory", "256MiB"}}})
 	var file strings.Builder

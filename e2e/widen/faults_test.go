@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // breakpoints is a cluster whose nodes pause themselves at a chosen moment of a move.
@@ -79,14 +80,18 @@ func TestAMoveSurvivesAFaultAtEveryStep(t *testing.T) {
 	for _, group := range []struct {
 		moments   []string
 		isDecided bool
+		isSwitch  bool // the small suite tries only these
 	}{
 		{moments: []string{"sending-begin", "sending-load", "warming", "sending-freeze"}},
 		{moments: []string{"committed-plan", "committed-begin", "committed-load", "committed-freeze"}},
-		{moments: []string{"sending-last-load", "committed-last-load", "sending-decide"}},
+		{moments: []string{"sending-last-load", "committed-last-load", "sending-decide"}, isSwitch: true},
 		{moments: []string{"committed-decide", "sending-release", "committed-release", "sending-open", "committed-open", "sending-finish", "committed-finish"}, isDecided: true},
 	} {
 		for _, fault := range []string{"kill", "pause"} {
 			t.Run(fault+" from "+group.moments[0], func(t *testing.T) {
+				if !group.isSwitch {
+					suite.Large(t)
+				}
 				rig.Parallel(t)
 				testFaults(t, group.moments, group.isDecided, fault == "kill")
 			})

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var everyStep = flag.Bool("every-step", false, "lose disks at every step of a move, and not only in the switch")
@@ -43,6 +44,9 @@ func TestTwinsStayAlikeThoughDisksAreLostInAMove(t *testing.T) {
 		"all are killed": func(c *rig.Cluster, _ *fleet.Process) { c.Restart(c.All()...) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "an empty disk" {
+				suite.Large(t)
+			}
 			rig.Parallel(t)
 			b := startWithBreakpoints(t, rig.Options{Nodes: 4, Gateways: 2, Shards: 8, Spread: 2})
 			tw, _ := startTwins(b.Cluster, newSenders(*twinSeed), true)

@@ -166,6 +166,7 @@ func (tw *twins) move(shards int, meanwhile func()) {
 func TestAMetricThatMovesAnswersLikeItsTwin(t *testing.T) {
 	t.Parallel()
 	t.Run("with hints", func(t *testing.T) {
+		suite.Large(t)
 		rig.Parallel(t)
 		testTwins(rig.Start(t, rig.Options{Nodes: placement.HintNodes, Gateways: 2, Shards: 64}), false)
 	})
@@ -233,6 +234,7 @@ func keepMoving(c *rig.Cluster, metrics ...string) (stop func()) {
 }
 
 func TestAMetricIsBackedUpAndRestoredWhileItMoves(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	options := rig.Options{Gateways: 2, Shards: 16, Spread: 2}
 	c, restored := rig.Start(t, options), rig.Start(t, options)

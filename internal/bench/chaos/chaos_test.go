@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func build(t *testing.T) string {
 	program := filepath.Join(t.TempDir(), "tidemark")
-	out, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "harborline.example/tidemark/cmd/tidemark").CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", program, "harborline.example/tidemark/cmd/tidemark").CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	return program
 }
@@ -26,9 +28,6 @@ func small(t *testing.T, program string, nodes int, faults ...string) Config {
 }
 
 func TestRealProcesses(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it starts clusters, and takes a minute")
-	}
 	program := build(t)
 	keepsPromises := func(t *testing.T, cfg Config) {
 		t.Parallel()
@@ -46,11 +45,13 @@ func TestRealProcesses(t *testing.T) {
 		keepsPromises(t, small(t, program, 3, "torn-log", "old-node", "kill-all"))
 	})
 	t.Run("metrics move under faults", func(t *testing.T) {
+		suite.Large(t)
 		cfg := small(t, program, 4, "widen", "restart-node", "pause-gateway")
 		cfg.Widen = true
 		keepsPromises(t, cfg)
 	})
 	t.Run("the check catches writes that every copy has lost", func(t *testing.T) {
+		suite.Large(t)
 		t.Parallel()
 		c, err := newConductor(small(t, program, 3))
 		require.NoError(t, err)
