@@ -34,15 +34,16 @@ var shared struct {
 	seats   chan struct{} // one for each test that runs clusters
 }
 
-// Main builds the program and runs the tests. They mostly wait, so far more run at once than there are cores.
+// Main builds the program and runs the tests. They mostly wait, so more run at once than there are cores. But several
+// packages run side by side, and even an idle cluster takes some CPU.
 func Main(m *testing.M) {
 	dir, err := os.MkdirTemp("", "tidemark-e2e-")
 	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
-	shared.program, shared.seats = filepath.Join(dir, "tidemark"), make(chan struct{}, min(3*runtime.GOMAXPROCS(0), 12))
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", shared.program, "harborline.example/tidemark/cmd/tidemark").CombinedOutput(); err != nil {
+	shared.program, shared.seats = filepath.Join(dir, "tidemark"), make(chan struct{}, min(runtime.GOMAXPROCS(0)+2, 12))
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", shared.program, "harborline.example/tidemark/cmd/tidemark").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build: %v\n%s", err, out))
 	}
 	if err := flag.Set("test.parallel", "100"); err != nil {

@@ -96,7 +96,7 @@ func buildNextRelease(t *testing.T) string {
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
 	program := filepath.Join(dir, "tidemark")
-	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", program, "../../cmd/tidemark")
+	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-pgo=off", "-ldflags=-w", "-overlay", overlayPath, "-o", program, "../../cmd/tidemark")
 	out, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	return program

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // retained lists every sample that a shard would answer with.
@@ -59,7 +60,7 @@ func TestADeletionChangesAPairsStateWhateverIsHeldBelowTheFloor(t *testing.T) {
 
 // One replica drops expired samples as soon as it can, and the other never does.
 func TestReplicasAgreeWhateverTheyStillHoldBelowTheFloor(t *testing.T) {
-	for seed := range 20 * *seeds {
+	for seed := range suite.Size[uint64](3, 20) * *seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			rng, tidy, lazy := rand.New(rand.NewPCG(seed, 1)), storetest.New(t), storetest.New(t)

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // copyOf returns a shard's present state in another store.
@@ -69,7 +70,7 @@ func (c *moving) adopt(id cluster.ShardID) {
 // The first sources go back to before their Release, and each other shard to any step of up to three moves, or not at all.
 func TestAMetricIsSalvagedFromTheShardsThatItHasLeft(t *testing.T) {
 	const metric = "size"
-	for seed := range max(*seeds, 24) {
+	for seed := range max(*seeds, suite.Size[uint64](4, 24)) {
 		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {
 			t.Parallel()
 			rng, c := rand.New(rand.NewPCG(seed, 3)), newMoving(t)

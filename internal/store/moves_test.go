@@ -22,6 +22,7 @@ import (
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -221,7 +222,7 @@ func TestMovesKeepWhatPairsSendMeanwhile(t *testing.T) { testMovesOfPairs(t, fal
 func TestMetricsMoveOutOfRemoteFilesAndIntoThem(t *testing.T) { testMovesOfPairs(t, true) }
 
 func testMovesOfPairs(t *testing.T, offloads bool) {
-	for seed := range max(*seeds, 6) {
+	for seed := range max(*seeds, suite.Size[uint64](2, 6)) {
 		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // tieredShard is three replicas with one bucket. The first is the primary.
@@ -52,6 +53,7 @@ func TestRemoteFilesMatchTheModel(t *testing.T) {
 
 // The objects are only said to be missing, so every read can be checked, before a file is rebuilt and after.
 func TestRebuiltFilesMatchTheModel(t *testing.T) {
+	suite.Large(t)
 	var rebuilds atomic.Int64
 	t.Cleanup(func() { require.Positive(t, rebuilds.Load()) })
 	eachSeed(t, func(t *testing.T, seed uint64) {

@@ -15,7 +15,7 @@ import (
 
 func build(t *testing.T) string {
 	program := filepath.Join(t.TempDir(), "tidemark")
-	out, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", program, "harborline.example/tidemark/cmd/tidemark").CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-w", "-o", program, "harborline.example/tidemark/cmd/tidemark").CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	return program
 }

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // ripen makes many shapes keep missing, and stops before any has its summary.
@@ -28,6 +29,7 @@ func (w *world) awaitFirstVersion() {
 
 // The shapes are more than the planner keeps unripe, and no gateway sees one twice.
 func TestAFleetThatOpensAtOnceNeedsOnlyThreeMisses(t *testing.T) {
+	suite.Large(t)
 	run(t, 16, func(w *world) {
 		const shapes = 16*4000 + 1
 		w.pass(61*time.Second, every(30, func() { require.Zero(w, w.askAll("m", shapes)) }))
@@ -100,6 +102,7 @@ func TestALargeRoundLeavesRoomForWrongEstimates(t *testing.T) {
 }
 
 func TestAFleetThatClosesIsRetiredAsQuickly(t *testing.T) {
+	suite.Large(t)
 	run(t, 8, func(w *world) {
 		w.ripen(3 * planner.MaxChanges)
 		w.pass(time.Minute, nil)

@@ -46,7 +46,7 @@ func randomRules(r *rand.Rand) string {
 func TestAnyBackfillsEqualLiveEvaluation(t *testing.T) {
 	seeds := []uint64{11010652580415042738, 1518842640776613965, 7566561752438591227}
 	more := suite.Rand(t)
-	for range 12 {
+	for range suite.Size(1, 12) {
 		seeds = append(seeds, more.Uint64())
 	}
 	for _, seed := range seeds {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 const alertsOnErrors = `{record: n, expr: max(errors)}, {alert: Direct, expr: errors == 2, for: 10s}, {alert: Chained, expr: n == 2}, {alert: Never, expr: errors > 2}`
@@ -51,6 +53,7 @@ func TestAFiringBehindAGatewayThatIsSilentForOverAMinuteIsSent(t *testing.T) {
 
 // The live evaluation may see a firing of the backlog too, but only as late as its sender is.
 func TestEachFiringOfASlowBacklogIsSentWithItsOwnTimeAfterALongSilence(t *testing.T) {
+	suite.Large(t)
 	for _, id := range []string{"a", "b"} {
 		for _, length := range []time.Duration{70 * time.Second, 8 * time.Minute} {
 			for _, fault := range []string{"pause", "restart", "loss"} { // After a loss, the sender is given the other gateway.

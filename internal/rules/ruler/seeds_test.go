@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var (
@@ -16,6 +17,7 @@ var (
 
 // forSeeds runs a random test on a simulated clock, once for each seed.
 func forSeeds(t *testing.T, seeds []uint64, test func(*testing.T, *rand.Rand)) {
+	seeds = suite.Size(seeds[:1], seeds)
 	if *seedCount > 0 {
 		seeds = nil
 		for i := range *seedCount {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // sendMinutes lets errors have each value for a minute, from some distance on, and the last for an hour.
@@ -157,6 +158,7 @@ func TestAFiringThatIsFoundAfterwardsGivesItsTimesNoSecondResult(t *testing.T) {
 
 // The only gateway dies at some time while the firings of an outage take their turns, and comes back at once or much later.
 func TestARestartNeitherSkipsNorRepeatsATurn(t *testing.T) {
+	suite.Large(t)
 	for _, interval := range []string{"10s", "1m"} {
 		for _, down := range []time.Duration{0, 3 * time.Minute} {
 			for after := time.Duration(0); after < 4*time.Minute; after += 31 * time.Second {

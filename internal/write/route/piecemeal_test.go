@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -66,6 +67,7 @@ func (c *crampedDisks) Start(node string, m rpc.Method, req []byte, offered func
 }
 
 func TestADeletionGoesByHalvesOfItsRangeIfOneShardIsTooMuch(t *testing.T) {
+	suite.Large(t)
 	for _, capacity := range []time.Duration{48 * time.Hour, -time.Hour} {
 		bubble.Test(t, func(t *testing.T) {
 			c := &crampedDisks{slowDisks: slowDisks{Cluster: routetest.New(3)}, now: time.Now().UnixMilli(), capacity: capacity.Milliseconds(), next: math.MinInt64}

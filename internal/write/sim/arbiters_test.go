@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestNodesThatWereStoppedInTurnStartWithoutAnyOneUnderANewLeader(t *testing.T) {
@@ -148,6 +149,7 @@ func TestRandomRivalsFromAViewOfTwo(t *testing.T) {
 }
 
 func TestGoingOnWithNoArbiterIsCaught(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	for seed := range uint64(1500) {
 		if err := withRivalHalves(seed, bugs{skipArbiters: true}, nil).err; err != nil {

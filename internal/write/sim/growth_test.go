@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func (w *world) anyZone() string { return []string{"", "0", "1", "2", "3"}[w.rng.IntN(5)] }
@@ -125,6 +126,7 @@ func TestRandomFaultsAsAViewGrows(t *testing.T) {
 }
 
 func TestDroppingMoreThanAZoneIsCaught(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	for seed := range uint64(2000) {
 		w := newWorld(seed, 8, 3, 1, bugs{anyZone: true}).faultsAsItGrows((*world).faults, nil)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -61,6 +62,7 @@ func TestRandomLossesOfTheControllersLogInWideViews(t *testing.T) {
 }
 
 func TestDroppingMoreThanAMinorityIsCaught(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	for seed := range uint64(2000) {
 		if err := simulateWide((*world).faults, seed, bugs{endlessSlack: true}, nil).err; err != nil && strings.Contains(err.Error(), "stale read") {

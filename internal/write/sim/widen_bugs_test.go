@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var clientsOnly = flag.Bool("clients-only", false, "have only clients' answers catch the planted bugs of widening")
@@ -69,6 +70,7 @@ func (x *widening) pinsAt(c *contents, pins []widen.Pin) []widen.Pin {
 }
 
 func TestPlantedBugsOfWideningAreCaught(t *testing.T) {
+	suite.Large(t)
 	run := func(seed uint64, bug wideningBug, aim *moment) error {
 		x := newWidening(seed, nil)
 		x.bug = bug

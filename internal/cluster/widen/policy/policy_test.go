@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // layouts are today's, and those of clusters that earlier releases made.
@@ -43,6 +44,7 @@ func TestOneGrowingSourceLeavesTheNodesEven(t *testing.T) {
 }
 
 func TestAClusterThatHasGrownIsAsGoodAsOneMadeAtItsSize(t *testing.T) {
+	suite.Large(t)
 	for name, layout := range layouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -27,7 +27,7 @@ import (
 )
 
 var (
-	crossings = flag.Uint64("crossings", suite.Size[uint64](6, 24), "how many random crossings to try")
+	crossings = flag.Uint64("crossings", suite.Size[uint64](3, 24), "how many random crossings to try")
 	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first crossing")
 )
 

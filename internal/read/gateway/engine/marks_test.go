@@ -54,7 +54,7 @@ func markedExpr(r *rand.Rand, depth int, operators []string) string {
 
 func TestRandomSumsOfLargeCountersHavePrometheusWarnings(t *testing.T) {
 	warned, quiet := 0, 0
-	for seed := *firstSeed; seed < *firstSeed+*crossings/6; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*crossings/6, 1); seed++ {
 		r, w := rand.New(rand.NewPCG(seed, 0)), newWorld(t, small)
 		w.now.Store(noon)
 		floats, operators := seed%2 == 1, []string{"+", "-", "or"}

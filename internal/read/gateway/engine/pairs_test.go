@@ -134,7 +134,7 @@ func reorder(r *rand.Rand, requests []storetest.Request, order int, longest int6
 
 func TestAThousandOrdersOfAPairsRequestsGiveEqualAnswers(t *testing.T) {
 	const ordersInEach = 25
-	worlds := suite.Size(4, 40)
+	worlds := suite.Size(2, 40)
 	sc := storetest.Scrapes{Replicas: []string{"a", "b"}, Targets: 1, Start: noon, Interval: 15 * second, Count: 48, FaultOneIn: 15}
 	requests := storetest.RandomReplicas(rand.New(rand.NewPCG(*firstSeed, 3)), sc)
 	length := int64(sc.Count) * sc.Interval

@@ -204,7 +204,7 @@ func TestEveryPathGivesPrometheusAnswer(t *testing.T) {
 	}
 }
 
-var seeds = flag.Uint64("seeds", suite.Size[uint64](4, 8), "how many random histories to try")
+var seeds = flag.Uint64("seeds", suite.Size[uint64](2, 8), "how many random histories to try")
 
 func (h *history) compare(p *panel, cached, uncached *gateway, pushed bool, seen map[string]int) {
 	req := p.request(h.now.Load())

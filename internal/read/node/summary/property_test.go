@@ -22,7 +22,7 @@ import (
 	"harborline.example/tidemark/internal/suite"
 )
 
-var seeds = flag.Int("seeds", suite.Size(4, 16), "number of random histories")
+var seeds = flag.Int("seeds", suite.Size(5, 16), "number of random histories")
 
 // source is a series that is being written.
 type source struct {

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // These tests compare tables with each other. Package scan compares them with Prometheus.
@@ -21,7 +22,7 @@ import (
 var nearly = oracle.Tolerance{Relative: 1e-11, Absolute: 1e-9}
 
 func seeds(t *testing.T, n uint64, f func(t *testing.T, r *rand.Rand)) {
-	for seed := range n {
+	for seed := range suite.Size((n+3)/4, n) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { f(t, rand.New(rand.NewPCG(seed, 1))) })
 	}
 }
