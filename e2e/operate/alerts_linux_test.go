@@ -248,3 +248,12 @@ func TestTheAlertOfDamageThatIsFoundAtAStart(t *testing.T) {
 		m.await(nil, "TidemarkDamagedData")
 	}
 }
+
+func TestAlertOfATenantAboveItsQuota(t *testing.T) {
+	m := watch(t, rig.Options{Nodes: 1, Gateways: 2})
+	setQuota(m.Client, "shop", "--series", "2")
+	m.Of("shop").Write(m.sample("a"), m.sample("b"), m.sample("c"))
+	m.await(nil, "TidemarkTenantAboveQuota")
+	setQuota(m.Client, "shop", "--series", "3")
+	require.False(t, m.firing("TidemarkTenantAboveQuota"))
+}

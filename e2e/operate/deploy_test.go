@@ -99,6 +99,8 @@ func TestDashboardAndAlertsWorkOnWhatMembersExport(t *testing.T) {
 	end := rig.Now(second)
 	c.Write(variety(end-10*minute, end)...)
 	c.Pin(rig.Query{Expr: pinnedExpr})
+	require.Zero(t, c.Run("tenants", "set", "anonymous", "--series", "1000000").Code)
+	rig.Until(t, "the tenants are counted", func() bool { return strings.Contains(c.Get("/metrics").Body, "tidemark_tenant_series_quota{") })
 	rig.Until(t, "a sample is rejected", func() bool { return c.TryWrite(variety(end+hour, end+hour)...).Code == http.StatusBadRequest })
 	c.Check(rig.Query{Expr: "thirds"})
 	c.Write(scrape(c.Client, discover(c.Client), end-30*second)...)

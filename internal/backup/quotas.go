@@ -20,19 +20,24 @@ func (l *loader) restoreQuotas(ctx context.Context, m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	hasSamples := map[tenant.ID]bool{}
+	hasSamples := map[tenant.ID]bool{limit.Defaults: len(metrics) > 0}
 	for _, name := range metrics {
 		hasSamples[tenant.OfMetric(name)] = true
 	}
 	h := handover{saved: m.Tenants, target: l.cluster.Tenants, sameCluster: m.Cluster == l.cluster.ID()}
 	for saved, quota := range m.Quotas {
-		id := h.namesake(saved)
+		id, name := saved, "the default"
+		owner := url.Values{"default": {"true"}}
+		if saved != limit.Defaults {
+			id = h.namesake(saved)
+			name = id.Name(h.target.Default)
+			owner = url.Values{"name": {name}}
+		}
 		if _, hasQuota := l.cluster.Quotas[id]; hasQuota || hasSamples[id] {
 			l.result.KeptQuotas++
 			continue
 		}
-		name := id.Name(h.target.Default)
-		if err := l.setQuota(ctx, name, quota); err != nil {
+		if err := l.setQuota(ctx, owner, quota); err != nil {
 			return fmt.Errorf("restoring the quota of %s: %w", name, err)
 		}
 		l.result.Quotas++
@@ -40,15 +45,16 @@ func (l *loader) restoreQuotas(ctx context.Context, m *Manifest) error {
 	return nil
 }
 
-func (l *loader) setQuota(ctx context.Context, name string, q limit.Quota) error {
-	path := fmt.Sprintf("/api/v1/admin/tenants?name=%s&series=%d&samples_per_second=%d&retention=%dms", url.QueryEscape(name), q.Series, q.SamplesPerSecond, q.Retention)
+func (l *loader) setQuota(ctx context.Context, owner url.Values, q limit.Quota) error {
+	path := fmt.Sprintf("/api/v1/admin/tenants?%s&series=%d&series_per_metric=%d&samples_per_second=%d&retention=%dms",
+		owner.Encode(), q.Series, q.SeriesPerMetric, q.SamplesPerSecond, q.Retention)
 	r, err := l.call(ctx, path, "application/x-www-form-urlencoded", nil)
 	if err != nil {
 		return err
 	}
 	if r.status == http.StatusBadRequest && q.Retention > 0 { // This cluster keeps less than that.
 		q.Retention = 0
-		return l.setQuota(ctx, name, q)
+		return l.setQuota(ctx, owner, q)
 	}
 	return r.err()
 }

@@ -18,7 +18,7 @@ import (
 type tenantsCmd struct {
 	remote
 	List  tenantsListCmd  `cmd:"" default:"1" help:"Show each tenant's series, samples, bytes, queries and quota (the default)."`
-	Set   tenantsSetCmd   `cmd:"" help:"Change parts of a tenant's quota. 0 removes a limit."`
+	Set   tenantsSetCmd   `cmd:"" help:"Change parts of a tenant's quota, or of the default one. 0 removes a limit."`
 	Costs tenantsCostsCmd `cmd:"" help:"Show one tenant's metrics and labels that no query or rule has read, and its costliest dashboards."`
 }
 
@@ -33,7 +33,23 @@ func (tenantsListCmd) Run(c console, parent *tenantsCmd) error {
 			s.row(t.Name, humanize.Comma(t.Series), humanize.Comma(int64(t.Samples+0.5)), bytesText(t.Bytes),
 				fmt.Sprintf("%.2f", t.Queries), fmt.Sprintf("%.3f", t.QuerySeconds), quotaText(t.Quota))
 		}
+		if l.DefaultQuota != (limit.Quota{}) {
+			s.line("The default quota: %s.", quotaText(l.DefaultQuota))
+		}
+		for _, t := range l.Tenants {
+			if t.AboveQuota {
+				s.line("%s", aboveQuotaText(t))
+			}
+		}
 	})
+}
+
+func aboveQuotaText(t usage.Tenant) string {
+	text := fmt.Sprintf("%s is above its quota of %s series", t.Name, humanize.Comma(t.Quota.Series))
+	if t.AboveSince != 0 {
+		text += ", since " + timeText(t.AboveSince)
+	}
+	return text + ". After 15m, or at twice the quota, the metrics that grew get no new series."
 }
 
 func printSilent(s *sheet, gateways []string) {
@@ -47,6 +63,9 @@ func quotaText(q limit.Quota) string {
 	if q.Series > 0 {
 		parts = append(parts, humanize.Comma(q.Series)+" series")
 	}
+	if q.SeriesPerMetric > 0 {
+		parts = append(parts, humanize.Comma(q.SeriesPerMetric)+" series of each metric")
+	}
 	if q.SamplesPerSecond > 0 {
 		parts = append(parts, humanize.Comma(q.SamplesPerSecond)+" samples a second")
 	}
@@ -57,29 +76,44 @@ func quotaText(q limit.Quota) string {
 }
 
 type tenantsSetCmd struct {
-	Name             string    `arg:"" help:"The tenant, which need not have written yet."`
-	Series           *uint64   `env:"-" placeholder:"N" help:"The most series at a time. New ones beyond that get 400."`
+	Name             string    `arg:"" optional:"" help:"The tenant, which need not have written yet."`
+	Default          bool      `env:"-" help:"Change the default quota, from which each tenant takes the limits that it does not set."`
+	Series           *uint64   `env:"-" placeholder:"N" help:"The series that the tenant may keep. It may hold twice as many for 15 minutes."`
+	SeriesPerMetric  *uint64   `env:"-" placeholder:"N" help:"The most series of one metric, with no headroom. New ones beyond that get 400."`
 	SamplesPerSecond *uint64   `env:"-" placeholder:"N" help:"The most samples a second, on all gateways together. Writes beyond that get 503."`
 	Retention        *duration `env:"-" placeholder:"D" help:"How far back the tenant can read, if less than the cluster keeps."`
 }
 
 func (cmd tenantsSetCmd) Run(c console, parent *tenantsCmd) error {
-	form := url.Values{"name": {cmd.Name}}
-	if cmd.Series != nil {
-		form.Set("series", strconv.FormatUint(*cmd.Series, 10))
-	}
-	if cmd.SamplesPerSecond != nil {
-		form.Set("samples_per_second", strconv.FormatUint(*cmd.SamplesPerSecond, 10))
+	form, setsALimit := url.Values{}, false
+	for name, n := range map[string]*uint64{"series": cmd.Series, "series_per_metric": cmd.SeriesPerMetric, "samples_per_second": cmd.SamplesPerSecond} {
+		if n != nil {
+			form.Set(name, strconv.FormatUint(*n, 10))
+			setsALimit = setsALimit || *n > 0
+		}
 	}
 	if cmd.Retention != nil {
 		form.Set("retention", cmd.Retention.String())
+		setsALimit = setsALimit || *cmd.Retention > 0
 	}
-	if len(form) == 1 {
-		return fault.Invalid("give --series, --samples-per-second or --retention")
+	switch {
+	case cmd.Default == (cmd.Name != ""):
+		return fault.Invalid("give either a tenant's name or --default")
+	case len(form) == 0:
+		return fault.Invalid("give --series, --series-per-metric, --samples-per-second or --retention")
+	case cmd.Name == "*" && setsALimit: // It may still remove a quota that was set by mistake.
+		return fault.Invalid("* is no pattern here: use `tidemark tenants set --default` for the tenants that have no limits of their own")
+	}
+	owner := "The quota of " + cmd.Name
+	if cmd.Default {
+		owner = "The default quota"
+		form.Set("default", "true")
+	} else {
+		form.Set("name", cmd.Name)
 	}
 	var q limit.Quota
 	return parent.show(c, http.MethodPost, "/api/v1/admin/tenants", form, &q, func(s *sheet) {
-		s.line("The quota of %s: %s.", cmd.Name, quotaText(q))
+		s.line("%s: %s.", owner, quotaText(q))
 	})
 }
 

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,7 +34,8 @@ func (q *quotas) eachAtHome(do func(id tenant.ID, quota limit.Quota, term uint64
 	}
 	var calls errgroup.Group
 	calls.SetLimit(tenantsAtOnce)
-	for id, quota := range q.all() {
+	for _, id := range q.watched() {
+		quota := q.of(id)
 		home, term := q.homeOf(id)
 		if quota.LimitsSeries() && home.ID == q.process.Self.ID {
 			calls.Go(func() error {
@@ -42,6 +45,24 @@ func (q *quotas) eachAtHome(do func(id tenant.ID, quota limit.Quota, term uint64
 		}
 	}
 	_ = calls.Wait()
+}
+
+// watched returns the tenants that have a quota of their own, and those under the default one that may be above it.
+func (q *quotas) watched() []tenant.ID {
+	all := q.all()
+	ids := slices.Collect(maps.Keys(all))
+	if all[limit.Defaults].LimitsSeries() {
+		ids = slices.Concat(ids, q.series.Tenants(), q.withStandings())
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id tenant.ID) bool { return id == limit.Defaults })
+}
+
+func (q *quotas) withStandings() (ids []tenant.ID) {
+	for _, reg := range q.mirror.Load().List(standingPrefix) {
+		ids = append(ids, tenant.ID(strings.TrimPrefix(reg.Key, standingPrefix)))
+	}
+	return ids
 }
 
 // keepWatching runs until ctx ends. The mirror must be set.
@@ -79,8 +100,7 @@ func (q *quotas) keepSaving(ctx context.Context) {
 
 // dropUnusedStandings keeps a quota that is lifted and set again from counting the time between.
 func (q *quotas) dropUnusedStandings(ctx context.Context) {
-	for _, reg := range q.mirror.Load().List(standingPrefix) {
-		id := tenant.ID(strings.TrimPrefix(reg.Key, standingPrefix))
+	for _, id := range q.withStandings() {
 		if home, _ := q.homeOf(id); home.ID == q.process.Self.ID && !q.LimitsSeries(id) {
 			_ = q.putStanding(ctx, id, limit.Standing{}) // The next round tries again.
 		}

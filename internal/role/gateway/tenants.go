@@ -17,15 +17,13 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/tenant/usage"
 )
-
-// sizesKeptPerSeries is how long the sizes of all tenants serve: 12 s for 12 million series, which take the nodes about a second.
-const sizesKeptPerSeries = time.Microsecond
 
 var usageMethod = rpc.Method{Name: "gateway.usage", Lane: rpc.Bulk} // usageRequest; usageReply
 
@@ -57,13 +55,12 @@ type tenants struct {
 	reads *usage.Reads
 
 	weighing singleflight.Group
-	kept     atomic.Pointer[keptSizes]
+	kept     atomic.Pointer[keptSizes] // of all tenants, for Collect
 }
 
 type keptSizes struct {
 	sizes []shardapi.Size
 	at    time.Time
-	keep  time.Duration
 }
 
 func (t *tenants) mount(s *api.Server) {
@@ -108,19 +105,12 @@ func (t *tenants) sizesOf(ctx context.Context, scope tenant.Scope) ([]shardapi.S
 	if scope.IsSeveral() {
 		scope = tenant.All
 	}
-	if kept := t.kept.Load(); kept != nil && time.Since(kept.at) < kept.keep {
-		return kept.sizes, nil
-	}
 	done := t.weighing.DoChan(string(scope), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), countTimeout)
 		defer cancel()
 		sizes, _, err := t.weigh(ctx, scope, shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes})
 		if err == nil && scope == tenant.All {
-			kept := &keptSizes{sizes: sizes, at: time.Now()}
-			for _, size := range sizes {
-				kept.keep += time.Duration(size.Live) * sizesKeptPerSeries
-			}
-			t.kept.Store(kept)
+			t.kept.Store(&keptSizes{sizes: sizes, at: time.Now()})
 		}
 		return sizes, err
 	})
@@ -156,8 +146,10 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 		line.Series = size.Active
 		line.Bytes = size.Bytes
 	}
-	for id, quota := range limits {
-		lineOf(id).Quota = quota
+	for id := range limits {
+		if id != limit.Defaults {
+			lineOf(id)
+		}
 	}
 	replies, silent := t.askAll(r.Context(), usageRequest{Tenants: scope})
 	for _, reply := range replies {
@@ -169,16 +161,31 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 			}
 		}
 	}
-	list := usage.List{Tenants: []usage.Tenant{}, Silent: silent}
+	list := usage.List{Tenants: []usage.Tenant{}, DefaultQuota: limits[limit.Defaults], Silent: silent}
 	for id, line := range lines {
-		if scope.Has(id) {
-			list.Tenants = append(list.Tenants, *line)
+		if !scope.Has(id) {
+			continue
 		}
+		line.Quota = limit.Of(limits, id)
+		line.AboveQuota = line.Quota.Series > 0 && line.Series > line.Quota.Series
+		if line.AboveQuota {
+			line.AboveSince = t.aboveSince(id, line.Quota)
+		}
+		list.Tenants = append(list.Tenants, *line)
 	}
 	slices.SortFunc(list.Tenants, func(a, b usage.Tenant) int {
 		return cmp.Or(cmp.Compare(b.Series, a.Series), cmp.Compare(a.Name, b.Name))
 	})
 	return list, nil
+}
+
+// aboveSince returns 0 until the tenant's home has saved that time.
+func (t *tenants) aboveSince(id tenant.ID, quota limit.Quota) (ms int64) {
+	s := t.Saved(id)
+	if s.Quota != quota.Series || s.AboveSince.IsZero() {
+		return 0
+	}
+	return s.AboveSince.UnixMilli()
 }
 
 // set changes those parts of a quota that the request has.
@@ -187,31 +194,46 @@ func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if m.Tenant() == "" {
 		return nil, errNotJoined
 	}
-	name := r.FormValue("name")
-	if err := tenant.CheckName(name); err != nil {
-		return nil, fault.Invalid("%w", err)
-	}
 	const unchanged, most = -1, 1 << 50
 	series, badSeries := numberOf(r, "series", 0, most, unchanged)
+	perMetric, badPerMetric := numberOf(r, "series_per_metric", 0, most, unchanged)
 	rate, badRate := numberOf(r, "samples_per_second", 0, most, unchanged)
 	retention, badRetention := int64(unchanged), error(nil)
 	if text := r.FormValue("retention"); text != "" {
 		retention, badRetention = tenantRetention(text, m)
 	}
-	if err := cmp.Or(badSeries, badRate, badRetention); err != nil {
+	id, badName := t.ownerOfQuota(r)
+	if err := cmp.Or(badName, badSeries, badPerMetric, badRate, badRetention); err != nil {
 		return nil, err
 	}
-	defaultName, err := t.agent.DefaultTenant(r.Context())
-	if err != nil {
-		return nil, err
+	if (id == limit.Defaults || perMetric > 0) && m.Level() < level.Grown {
+		return nil, fault.Invalid("a default quota and a limit for each metric need `tidemark upgrade finalize` first")
 	}
-	return t.edit(r.Context(), tenant.Named(name, defaultName), func(q *limit.Quota) {
-		for field, value := range map[*int64]int64{&q.Series: int64(series), &q.SamplesPerSecond: int64(rate), &q.Retention: retention} {
+	return t.edit(r.Context(), id, func(q *limit.Quota) {
+		for field, value := range map[*int64]int64{
+			&q.Series: int64(series), &q.SeriesPerMetric: int64(perMetric), &q.SamplesPerSecond: int64(rate), &q.Retention: retention,
+		} {
 			if value != unchanged {
 				*field = value
 			}
 		}
 	})
+}
+
+// ownerOfQuota returns the tenant that a request names, or limit.Defaults.
+func (t *tenants) ownerOfQuota(r *http.Request) (tenant.ID, error) {
+	name := r.FormValue("name")
+	if r.FormValue("default") == "true" {
+		if name != "" {
+			return "", fault.Invalid("give a tenant's name or default=true, not both")
+		}
+		return limit.Defaults, nil
+	}
+	if err := tenant.CheckName(name); err != nil {
+		return "", fault.Invalid("%w", err)
+	}
+	defaultName, err := t.agent.DefaultTenant(r.Context())
+	return tenant.Named(name, defaultName), err
 }
 
 func tenantRetention(text string, m *cluster.Map) (ms int64, _ error) {
@@ -228,23 +250,25 @@ func tenantRetention(text string, m *cluster.Map) (ms int64, _ error) {
 }
 
 var (
-	tenantSeriesDesc = prometheus.NewDesc("tidemark_tenant_series", "A tenant's series in the whole cluster, as its quota counts them.", []string{"tenant"}, nil)
+	tenantSeriesDesc = prometheus.NewDesc("tidemark_tenant_series", "A tenant's series that have not ended, in the whole cluster.", []string{"tenant"}, nil)
+	tenantQuotaDesc  = prometheus.NewDesc("tidemark_tenant_series_quota", "A tenant's quota of series, if it has one.", []string{"tenant"}, nil)
 	tenantBytesDesc  = prometheus.NewDesc("tidemark_tenant_bytes", "An estimate of one copy of a tenant's files.", []string{"tenant"}, nil)
 )
 
 func (t *tenants) Describe(out chan<- *prometheus.Desc) {
 	out <- tenantSeriesDesc
+	out <- tenantQuotaDesc
 	out <- tenantBytesDesc
 }
 
 // Collect gives the sizes on only one gateway, so that they add up. It never waits for the nodes: it gives the last count,
-// and has another made if that is a minute old.
+// and has another made if that is ten seconds old.
 func (t *tenants) Collect(out chan<- prometheus.Metric) {
 	if home, _ := t.homeOf(tenant.Default); home.ID != t.process.Self.ID || !t.hasTenants() {
 		return
 	}
 	kept := t.kept.Load()
-	if kept == nil || time.Since(kept.at) > time.Minute {
+	if kept == nil || time.Since(kept.at) > 10*time.Second {
 		go func() { _, _ = t.sizesOf(context.Background(), tenant.All) }() // After a failure the next scrape tries again.
 	}
 	if kept == nil || time.Since(kept.at) > 10*time.Minute {
@@ -258,6 +282,9 @@ func (t *tenants) Collect(out chan<- prometheus.Metric) {
 		name := tenant.ID(size.Name).Name(defaultName)
 		out <- prometheus.MustNewConstMetric(tenantSeriesDesc, prometheus.GaugeValue, float64(size.Active), name)
 		out <- prometheus.MustNewConstMetric(tenantBytesDesc, prometheus.GaugeValue, float64(size.Bytes), name)
+		if quota := t.of(tenant.ID(size.Name)).Series; quota > 0 {
+			out <- prometheus.MustNewConstMetric(tenantQuotaDesc, prometheus.GaugeValue, float64(quota), name)
+		}
 	}
 }
 

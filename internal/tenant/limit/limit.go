@@ -7,7 +7,10 @@
 package limit
 
 import (
+	"cmp"
 	"time"
+
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Quota is what one tenant may have. A zero field sets no limit.
@@ -17,6 +20,22 @@ type Quota struct {
 	SamplesPerSecond int64 `json:"samples_per_second,omitempty"`
 	Retention        int64 `json:"retention_ms,omitempty"`
 }
+
+// Defaults stands for the default quota in a map of tenants' quotas. No tenant can have this name.
+const Defaults tenant.ID = "/default"
+
+// Or takes the limits that q does not set from another quota.
+func (q Quota) Or(defaults Quota) Quota {
+	return Quota{
+		Series:           cmp.Or(q.Series, defaults.Series),
+		SeriesPerMetric:  cmp.Or(q.SeriesPerMetric, defaults.SeriesPerMetric),
+		SamplesPerSecond: cmp.Or(q.SamplesPerSecond, defaults.SamplesPerSecond),
+		Retention:        cmp.Or(q.Retention, defaults.Retention),
+	}
+}
+
+// Of returns the quota that holds for a tenant.
+func Of(all map[tenant.ID]Quota, id tenant.ID) Quota { return all[id].Or(all[Defaults]) }
 
 // LimitsSeries reports whether new series must ask for room.
 func (q Quota) LimitsSeries() bool { return q.Series > 0 || q.SeriesPerMetric > 0 }

@@ -129,14 +129,14 @@ func (r *Rates) Hear(totals map[string]map[tenant.ID]int64, quotas map[tenant.ID
 	r.heardAt = [2]time.Time{r.heardAt[1], now}
 	for gateway, before := range r.heard {
 		for id, total := range totals[gateway] {
-			if rate := quotas[id].SamplesPerSecond; rate > 0 && total > before[id] {
+			if rate := Of(quotas, id).SamplesPerSecond; rate > 0 && total > before[id] {
 				r.refillLocked(id, rate, now).balance -= max(float64(total-before[id])-float64(rate)*unheard.Seconds(), 0)
 			}
 		}
 	}
 	r.heard = totals
 	for id, b := range r.buckets { // The others must hear of recorded samples evenly, even if no sender uses this gateway.
-		if rate := quotas[id].SamplesPerSecond; rate > 0 && b.recorded >= 1 {
+		if rate := Of(quotas, id).SamplesPerSecond; rate > 0 && b.recorded >= 1 {
 			r.refillLocked(id, rate, now)
 		}
 	}

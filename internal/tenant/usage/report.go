@@ -7,16 +7,21 @@ import (
 // List is the JSON of GET /api/v1/tenants.
 type List struct {
 	Tenants []Tenant `json:"tenants"` // those with the most series first
-	Silent  []string `json:"silent_gateways"`
+	// DefaultQuota has the limits of a tenant that sets none of its own.
+	DefaultQuota limit.Quota `json:"default_quota,omitzero"`
+	Silent       []string    `json:"silent_gateways"`
 }
 
 // Tenant is what one tenant has and does.
 type Tenant struct {
 	Name   string `json:"name"`
-	Series int64  `json:"series"` // as its quota counts them
+	Series int64  `json:"series"` // that have not ended
 	Bytes  int64  `json:"bytes"`  // an estimate of one copy of its files
 	Rates
-	Quota limit.Quota `json:"quota"`
+	Quota limit.Quota `json:"quota"` // with the limits that it takes from the default
+	// AboveQuota is true if Series is. AboveSince is then 0 for the first seconds, and until an upgrade from 0.5.0 is finalized.
+	AboveQuota bool  `json:"above_quota,omitempty"`
+	AboveSince int64 `json:"above_since_ms,omitempty"`
 }
 
 // Costs is the JSON of GET /api/v1/tenants/costs.

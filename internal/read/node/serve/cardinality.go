@@ -27,7 +27,7 @@ func (q *query) countSeries(req *shardapi.LookupRequest, route *routing) ([]byte
 			src.EachLiveOf(scope, func(v store.Vitals) {
 				clock.Tick()
 				if counts(v) {
-					own[0].Add(scope.Show(v.Labels), v.Oldest, v.Newest, v.Ended(now))
+					own[0].Add(scope.Show(v.Labels), v.Oldest, v.Newest, v.Ended(now) && !v.Behind(now))
 				}
 			})
 			err := src.EachRetired(boundary, req.End-cardinality.Window.Milliseconds(), func(v store.Vitals) {

@@ -31,7 +31,7 @@
  *   lastEvaluation: string, evaluationTime: number, tenant?: string}} Rule
  * @typedef {{total_rules: number, failing: number, firing: number, pending: number, rules: Rule[], alerts: Alert[]}} Rules
  * @typedef {{name: string, series: number, bytes: number, samples_per_second: number, queries_per_second: number,
- *   query_seconds_per_second: number, quota: {series?: number, samples_per_second?: number, retention_ms?: number}}} Tenant
+ *   query_seconds_per_second: number, above_quota?: boolean, quota: {series?: number, samples_per_second?: number, retention_ms?: number}}} Tenant
  */
 
 /** The token does not open a route. */
