@@ -40,8 +40,8 @@ func datings() map[string][]string {
 		"it decides which series stay in memory and count as live, and they keep their samples": {
 			"store Apply", "store Behind", "store Ended", "store ForgetArrivals",
 			"store reviewFrom", "store standing", "store appendLate",
-			"store forgottenEndings", "store newShard", "store over", "write/quota Add",
-			"write/quota Save", "write/quota fitsLater", "write/quota noteEnded",
+			"store forgottenEndings", "store newShard", "store over", "write/quota NoteLate",
+			"write/quota Save", "write/quota mayWait",
 		},
 		"it decides when work is done, or in what pieces": {
 			"store keepTails", "store mergeSpan", "store oldSamples", "store/moves sliceEnd",

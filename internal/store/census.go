@@ -40,9 +40,9 @@ func (v Vitals) Behind(now time.Time) bool {
 	return !v.Stale && v.Oldest <= v.Newest && v.Heard >= now.Add(-silenceOf(v.Gap)).UnixMilli()
 }
 
-// Stays returns how long after its newest sample a series that came on time retires at the latest: at either pace of
+// stays returns how long after its newest sample a series that came on time retires at the latest: at either pace of
 // looking for those that have Ended, and by sweeps alone.
-func (v Vitals) Stays() [3]time.Duration {
+func (v Vitals) stays() [3]time.Duration {
 	const swept = retireAfter * MaxSweepEvery
 	over := overAfter(v.Stale, v.Gap, v.Loaded || v.Oldest == v.Newest)
 	return [...]time.Duration{min(over+3*PackedEvery, swept), min(over+2*EndedEvery, swept), swept}

@@ -270,7 +270,7 @@ func (sh *Shard) appendLate(dst []Late, slot uint32, v Vitals, now time.Time) []
 		late.EndsAt = endsAt
 	}
 	// A series is an excuse only for as long as retiring takes. History always is, since no more gets in while room is short.
-	for _, stay := range v.Stays() {
+	for _, stay := range v.stays() {
 		if v.isHistory(now) || max(v.Heard, v.Opened) >= now.Add(-stay).UnixMilli() {
 			late.RetiresAt = v.Newest + stay.Milliseconds()
 			break

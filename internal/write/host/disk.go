@@ -175,13 +175,17 @@ func (h *Host) applyTask(t *replica.Task) {
 	}
 	s := h.slots.get(t.Shard)
 	sh, err := h.bringTo(s, t.After)
+	if s.permit.Load() != nil {
+		s.counter.isCurrent.Store(true)
+	}
 	for i := 0; err == nil && i < len(t.Entries); i++ {
 		e := &t.Entries[i]
-		var result *batch.Result
 		if w, ok := e.Client.(*pending); ok {
-			w.pos, result = e.Pos, &w.result
+			w.pos = e.Pos
+			s.counter.during(w.room, func() { err = h.apply(s.id, sh, e.Pos, e.Data, &w.result) })
+		} else {
+			err = h.apply(s.id, sh, e.Pos, e.Data, nil)
 		}
-		err = h.apply(s.id, sh, e.Pos, e.Data, result)
 	}
 	t.Failed = err != nil
 	if errors.Is(err, store.ErrDisk) {

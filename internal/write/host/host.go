@@ -29,6 +29,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/quota"
 	"harborline.example/tidemark/internal/write/replica"
 	"harborline.example/tidemark/internal/write/wal"
 )
@@ -162,6 +163,12 @@ func Start(cfg Config) (*Host, error) {
 	h.limit.Store(cfg.MaxLogBytes)
 	h.ballast.path = cfg.BallastFile
 	h.checkpointLog.Interval = checkpointRetry
+	h.ledger = ledgerFile{path: cfg.LedgerFile, log: cfg.Logger}
+	h.series.max = cfg.MaxSeries
+	h.series.ledger = quota.Restore(cfg.MaxSeries, h.ledger.load())
+	if cfg.MaxSeries > 0 {
+		h.slots.limit = &h.series
+	}
 	found, err := h.recover()
 	if err != nil {
 		return nil, fmt.Errorf("recover the shards of %s: %w", cfg.ID, err)
@@ -175,12 +182,8 @@ func Start(cfg Config) (*Host, error) {
 	}
 	h.node = replica.New(replica.Config{ID: cfg.ID, Env: env{h}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Found: found, Seals: h.loadSeals()})
 	h.metrics = newMetrics(h)
-	h.series.max = cfg.MaxSeries
-	h.series.held = h.slots.held
 	h.series.refused = h.metrics.refusedSeries
-	h.series.weigh = func() int64 { return cfg.Store.Stats().Weight }
-	h.ledger = ledgerFile{path: cfg.LedgerFile, log: cfg.Logger}
-	h.series.restored = h.ledger.load()
+	h.series.review(h.slots.held())
 	h.series.tick()
 	h.measureFootprint()
 
@@ -188,6 +191,7 @@ func Start(cfg Config) (*Host, error) {
 	h.gatherer.remind = h.reminder.set
 	cfg.Server.Receive(frameMethod, h.receive)
 	cfg.Server.Watch(frameMethod, h.watch)
+	cfg.Server.Receive(refusalsMethod, h.hearRefusals)
 	cfg.Server.Receive(shortMethod, func(id []byte) { h.capacity.noteShort(cluster.ID(id), h.now()) })
 	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod, loadMethod} {
 		cfg.Server.Accept(m, func(req []byte, answer func([]byte, error)) { h.write(req, m == batch.PhasedMethod, answer) })
@@ -201,7 +205,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Handle(wholeMethod, h.serveWhole)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
-	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares, h.runRedos, h.runMoves} {
+	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares, h.runRedos, h.runMoves, h.runReviews} {
 		h.running.Go(loop)
 	}
 	return h, nil

@@ -17,7 +17,7 @@ const (
 	ledgerCost = 100
 )
 
-// ledgerFile keeps what a node near its series limit knows of its metrics, for its next start. The node can do without it,
+// ledgerFile keeps the metrics that the series limit has refused, for the next start. The node can do without it,
 // so a failure is only logged. It belongs to the upkeep loop.
 type ledgerFile struct {
 	path   string // empty for none
@@ -52,7 +52,7 @@ func (f *ledgerFile) keep(state func() []byte) {
 	}
 	if err != nil {
 		f.nextAt = began.Add(time.Minute)
-		f.log.Warn("cannot save which metrics are steady, so a restart at the series limit would have to guess", "err", err)
+		f.log.Warn("cannot save which metrics the series limit refuses, so a restart may give them more room", "err", err)
 		return
 	}
 	f.saved = data

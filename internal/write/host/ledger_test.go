@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -41,34 +40,30 @@ func TestARestartGivesARunawayNoMoreRoom(t *testing.T) {
 func TestATickBeforeAFloodIsAppliedGivesItNoMoreRoom(t *testing.T) {
 	t.Parallel()
 	const limit, offered = 160, 500
-	sh, applied := storetest.New(t), 0
-	l := &seriesLimit{
-		max: limit, refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"}),
-		weigh: func() int64 { return int64(applied) },
-		held:  func() []*store.Shard { return []*store.Shard{sh.Shard} },
-	}
+	sh := storetest.New(t)
+	l, counter := limitOf(limit, sh.Shard)
 	now := time.Now().UnixMilli()
 	series := func(i int) labels.Labels { return labels.FromStrings("__name__", "x", "id", fmt.Sprint(i)) }
+	var logged []byte
+	var room *reservation
 	flood := func() (admitted int) {
 		var b batch.Builder
 		for i := range offered {
 			b.Float(b.Define(series(i)), now, 1)
 		}
-		entry, _ := l.vet(sh.Shard, b.Append(nil), batch.Outline{Defines: offered})
+		logged, _, room = l.vet(sh.Shard, b.Append(nil), batch.Outline{Defines: offered})
 		var kept batch.Batch
-		require.NoError(t, kept.Decode(entry))
+		require.NoError(t, kept.Decode(logged))
 		return len(kept.Defines)
 	}
 	require.Equal(t, limit, flood())
-	l.took = 0 // so the tick counts, and finds none of the flood
+	l.review([]*store.Shard{sh.Shard})
 	l.tick()
-	for ; applied < limit; applied++ {
-		sh.AppendAll(series(applied), []int64{now}, []float64{1})
-	}
 	var oneMore batch.Builder
 	oneMore.Float(oneMore.Define(series(offered)), now, 1)
-	_, cut := l.vet(sh.Shard, oneMore.Append(nil), batch.Outline{Defines: 1})
+	_, cut, _ := l.vet(sh.Shard, oneMore.Append(nil), batch.Outline{Defines: 1})
 	require.NotNil(t, cut, "a small request is judged too")
+	counter.during(room, func() { sh.Entry(logged) })
 	l.tick()
 	require.Equal(t, limit, flood())
 }

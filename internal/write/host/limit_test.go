@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,11 +16,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
+	"harborline.example/tidemark/internal/write/quota"
 	"harborline.example/tidemark/internal/write/replica"
 )
+
+// limitOf returns the limit of a node that has one shard, and that shard's counter.
+func limitOf(most int64, sh *store.Shard) (*seriesLimit, *shardCounter) {
+	l := &seriesLimit{max: most, ledger: quota.New(most), refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"})}
+	c := &shardCounter{limit: l}
+	c.replace(nil, sh)
+	c.isCurrent.Store(true)
+	return l, c
+}
 
 func TestAFullNodeStoresKnownSeriesAndAllReplicasAgree(t *testing.T) {
 	t.Parallel()
@@ -93,7 +107,7 @@ func TestALeaseLapsesWhileTheMachineIsSuspended(t *testing.T) {
 }
 
 // A gateway that gets no answer to its probes sends everything a second time, through another node.
-func TestACountOfSeriesHoldsUpNoOtherFrame(t *testing.T) {
+func TestAnEntryThatWaitsForTheSeriesLimitHoldsUpNoOtherFrame(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 1, func(cfg *Config) { cfg.MaxSeries = 1 })
 	r.heal()
@@ -111,46 +125,6 @@ func TestACountOfSeriesHoldsUpNoOtherFrame(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, waited)
 	require.NoError(t, <-answered)
-}
-
-// Past half of the limit, a bulk load once fell to a fifth of its rate: each entry waited for every shard, and for the count.
-func TestNewSeriesWaitNeitherForOtherShardsNorForARoutineCount(t *testing.T) {
-	t.Parallel()
-	const limit, entries = 128_000, 5000
-	var weighings atomic.Int64
-	l := &seriesLimit{
-		max: limit, refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"}),
-		weigh: func() int64 { weighings.Add(1); return limit * 3 / 4 },
-		held:  func() []*store.Shard { return nil },
-	}
-	define := func(i int) bool {
-		var b batch.Builder
-		b.Float(b.Define(labels.FromStrings("__name__", "x", "id", fmt.Sprint(i))), time.Now().UnixMilli(), 1)
-		_, cut := l.vet(nil, b.Append(nil), batch.Outline{Defines: 1})
-		return cut == nil
-	}
-	l.tick()
-	for i := range entries {
-		require.True(t, define(i))
-	}
-	require.Less(t, weighings.Load(), int64(entries/100))
-
-	counting, finish, ticked := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	l.held = func() []*store.Shard { close(counting); <-finish; return nil }
-	l.countedAt = time.Time{}
-	go func() { l.tick(); close(ticked) }()
-	<-counting
-	admitted := make(chan bool, 1)
-	go func() { admitted <- define(entries) }()
-	select {
-	case ok := <-admitted:
-		require.True(t, ok)
-	case <-time.After(10 * time.Second):
-		t.Error("a new series waits for the count")
-	}
-	close(finish)
-	<-ticked
-	require.EqualValues(t, 1, l.counted.Load(), "the count has missed the series that came meanwhile")
 }
 
 func TestALoadOfRecentSamplesWaitsAndLeavesRoomForASender(t *testing.T) {
@@ -189,7 +163,7 @@ func TestALoadOfSeriesThatHaveNotEndedKeepsToTheLimit(t *testing.T) {
 func TestEndedSeriesAreLookedForMoreOftenAsTheyFillANode(t *testing.T) {
 	t.Parallel()
 	sh, written := storetest.New(t), 0
-	l := &seriesLimit{max: 160, weigh: func() int64 { return int64(written) }, held: func() []*store.Shard { return []*store.Shard{sh.Shard} }}
+	l, _ := limitOf(160, sh.Shard)
 	for _, want := range []time.Duration{0, 0, store.EndedEvery, store.PackedEvery} {
 		for range 80 {
 			sh.AppendAll(labels.FromStrings("__name__", "x", "id", fmt.Sprint(written)), []int64{1}, []float64{1})
@@ -200,20 +174,98 @@ func TestEndedSeriesAreLookedForMoreOftenAsTheyFillANode(t *testing.T) {
 	}
 }
 
-func TestABurstOfNewSeriesIsCountedOftenOnlyNearTheLimit(t *testing.T) {
+// scrapeOf is an entry with a sample for each of a metric's series from one number up to another.
+func scrapeOf(metric string, from, to int, at time.Time) []byte {
+	var b batch.Builder
+	for i := from; i < to; i++ {
+		b.Float(b.Define(labels.FromStrings("__name__", metric, "job", metric, "id", fmt.Sprint(i))), at.UnixMilli(), 1)
+	}
+	return b.Append(nil)
+}
+
+// A count of all series once took every shard's lock while writes waited. Here it would never return.
+func TestAWriteAtTheLimitWaitsForNoOtherShard(t *testing.T) {
 	t.Parallel()
-	const limit = 6400
-	weight, counts := int64(limit/2), 0
-	l := &seriesLimit{max: limit, weigh: func() int64 { return weight }, held: func() []*store.Shard { counts++; return nil }}
-	growTo := func(size int64) {
-		for weight < size {
-			weight++
-			l.tick()
-			l.took = time.Hour
+	r := newRig(t, 1, 2, func(cfg *Config) { cfg.MaxSeries = 1600 })
+	r.heal()
+	require.Empty(t, r.send(batch.Frame{{Shard: 1, Data: scrapeOf("other", 0, 800, time.Now())}})[0].Result.Rejects)
+
+	locked, unlock := make(chan struct{}), make(chan struct{})
+	defer close(unlock)
+	h := r.host(0)
+	other := storetest.Open(t, h.cfg.Store, 7)
+	other.Append(labels.FromStrings("__name__", "idle"), time.Now().UnixMilli(), 1)
+	counter, isFirst := &shardCounter{limit: &h.series}, true
+	go other.SetCounter(func(changes []store.Change, late []store.Late) {
+		counter.count(changes, late)
+		if isFirst {
+			isFirst = false
+			close(locked)
+			<-unlock
+		}
+	})
+	<-locked
+	for size := 100; size <= 2000; size += 100 {
+		out := r.send(batch.Frame{{Data: scrapeOf("noisy", 0, size, time.Now())}})[0]
+		require.Equal(t, batch.Committed, out.Status)
+		require.Equal(t, max(size-799, 0), len(out.Result.Rejects), "of %d series", size)
+	}
+}
+
+// The slow twin of the ledger's total is the stores' own weight.
+func TestEveryNodesCountFollowsItsShardsThroughRestartsAndRefusals(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 4, func(cfg *Config) { cfg.MaxSeries = 1600 })
+	r.heal()
+	rng := suite.Rand(t)
+	for round := range 9 {
+		down := round % 3
+		r.kill(down)
+		for range 10 { // Some go to the dead primary, or to one that is about to be replaced.
+			from := rng.IntN(1000)
+			r.send(batch.Frame{{Shard: cluster.ShardID(rng.IntN(4)), Data: scrapeOf(fmt.Sprint("m", rng.IntN(3)), from, from+100, time.Now())}})
+		}
+		r.start(down)
+		r.heal()
+		for i := range r.nodes {
+			h := r.host(i)
+			r.eventually("the count is the store's weight", func() bool {
+				h.series.mu.Lock()
+				total := h.series.ledger.Total()
+				h.series.mu.Unlock()
+				return total.Resident == h.cfg.Store.Stats().Weight && h.series.unchecked.Load() == 0
+			})
 		}
 	}
-	growTo(limit - limit/freePart - 1)
-	require.Equal(t, 1, counts)
-	growTo(limit)
-	require.Equal(t, 1+countPart/freePart, counts)
+	require.Greater(t, r.host(0).cfg.Store.Stats().Weight, int64(1000))
+}
+
+// The heir has never seen the runaway grow, and both metrics hold still.
+func TestAnHeirOfAFullShardTellsARunawayFromALargeMetric(t *testing.T) {
+	t.Parallel()
+	const limit, size = 1600, 960
+	r := newRig(t, 3, 1, func(cfg *Config) { cfg.MaxSeries = limit })
+	r.control.edit(func(m *cluster.Map) { m.Reached = level.Grown })
+	r.heal()
+	refusedOf := func(metric string, series int) int {
+		var out batch.Outcome
+		r.eventually("a write commits", func() bool {
+			out = r.send(batch.Frame{{Data: scrapeOf(metric, 0, series, time.Now())}})[0]
+			return out.Status == batch.Committed
+		})
+		return len(slices.DeleteFunc(out.Result.Rejects, func(x batch.Reject) bool { return x.Cause != batch.SeriesLimit }))
+	}
+	require.Zero(t, refusedOf("web", size))
+	require.Equal(t, size, refusedOf("bad", limit))
+
+	for i := 1; i <= 2; i++ {
+		r.kill(i)
+		r.nodes[i].dir = t.TempDir()
+		r.start(i)
+		r.heal()
+		r.eventually("the heir has heard of the runaway", func() bool { return r.host(i).series.save() != nil })
+	}
+	r.kill(0)
+	require.Equal(t, size, refusedOf("bad", limit))
+	require.Zero(t, refusedOf("web", 2*size))
 }

@@ -47,7 +47,7 @@ func hasRemains(sh *store.Shard, metric string) bool {
 func (l *seriesLimit) fitsLoad(sh *store.Shard, samples []byte) bool {
 	const leastDefine = 16 // bytes
 	room := l.max - l.max/10 - l.counted.Load()
-	if l.max == 0 || int64(len(samples)/leastDefine) <= room/16 { // Many Loads can come between two counts.
+	if l.max == 0 || int64(len(samples)/leastDefine) <= room/16 { // Many Loads can come between two ticks.
 		return true
 	}
 	added := sh.NewInLoad(samples)

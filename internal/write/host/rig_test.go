@@ -157,7 +157,7 @@ func (r *rig) start(i int) {
 	n.host.Store(h)
 	n.shutdown = func() { require.NoError(r.tb, errors.Join(h.Close(), server.Close(), cfg.Pool.Close(), st.Close())) }
 	r.control.edit(func(m *cluster.Map) {
-		m.Members[n.id] = cluster.Member{ID: n.id, Address: server.Addr(), State: cluster.Up}
+		m.Members[n.id] = cluster.Member{ID: n.id, Role: cluster.Node, Address: server.Addr(), State: cluster.Up}
 	})
 }
 

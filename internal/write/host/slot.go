@@ -21,6 +21,7 @@ type slot struct {
 	arriving atomic.Int64                // bytes that the copy in progress has fetched
 	reported atomic.Pointer[store.Shard] // the copy whose damage has been logged
 	adopted  atomic.Pointer[adopted]
+	counter  shardCounter
 
 	importing     sync.Mutex // held from the start of a copy to its end, and to forfeit the files; taken before files
 	checkpointing sync.Mutex // held from the start of a checkpoint to its end; taken before files
@@ -41,7 +42,7 @@ type slot struct {
 // holdLocked makes sh, which may be nil, the slot's copy.
 func (s *slot) holdLocked(sh *store.Shard) {
 	s.copies.Add(1)
-	s.held.Store(sh)
+	s.counter.replace(s.held.Swap(sh), sh)
 	if sh != nil {
 		s.durable.Store(sh.Durable().Index)
 	}
@@ -55,7 +56,8 @@ func (s *slot) phase() float64 { return float64(uint32(s.id)*golden>>28) / 16 }
 
 // slots finds slots without a lock.
 type slots struct {
-	mu    sync.Mutex // held to add one
+	limit *seriesLimit // for their counters
+	mu    sync.Mutex   // held to add one
 	table atomic.Pointer[slotTable]
 }
 
@@ -98,7 +100,7 @@ func (ss *slots) get(id cluster.ShardID) *slot {
 	if s := ss.find(id); s != nil {
 		return s
 	}
-	s, t := &slot{id: id}, slotTable{}
+	s, t := &slot{id: id, counter: shardCounter{limit: ss.limit}}, slotTable{}
 	if old := ss.table.Load(); old != nil {
 		t = slotTable{slices.Clone(old.byID), old.list}
 	}

@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
-	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -35,13 +33,9 @@ func TestAFullNodeRefusesNoSeriesThatHasMovedAway(t *testing.T) {
 	source.Entry(sampleEntry("second", now))
 	mover.Widen("moved", placement.Shape{Bands: 2, Rows: 1}, []cluster.ShardID{(source.ID + 1) % 3, (source.ID + 2) % 3})
 
-	l := &seriesLimit{
-		max: 2, refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"}),
-		weigh: func() int64 { return 2 }, held: func() []*store.Shard { return []*store.Shard{source.Shard} },
-	}
-	l.resident.Store(2)
+	l, _ := limitOf(2, source.Shard)
 	for name, isRefused := range map[string]bool{"third": true, "moved": false} {
-		_, cut := l.vet(source.Shard, sampleEntry(name, now+1), batch.Outline{Defines: 1})
+		_, cut, _ := l.vet(source.Shard, sampleEntry(name, now+1), batch.Outline{Defines: 1})
 		require.Equal(t, isRefused, cut != nil, name)
 	}
 }

@@ -48,6 +48,7 @@ func (h *Host) runUpkeep() {
 		h.forfeitExpired()
 		h.series.tick()
 		h.ledger.keep(h.series.save)
+		h.tellRefusals()
 		h.startCheckpoints()
 		h.trimLog()
 		h.reportStrain()

@@ -37,12 +37,14 @@ type pending struct {
 	barred   bool   // as in batch.Outcome
 	oldest   uint64 // likewise
 	oldestAt time.Time
+	room     *reservation     // of its new series, or nil
 	cut      *batch.Cut       // if the series limit took anything out
 	result   batch.Result     // written by the apply, so it may be read only once the entry has committed
 	pos      cluster.Position // likewise
 }
 
 func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
+	h.series.release(w.room)
 	w.status = status
 	w.cause = cause
 	w.call.unresolved--
@@ -70,7 +72,7 @@ func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 	}
 }
 
-// quickFrame bytes are checked in a fraction of a millisecond. New series can take far longer, near the series limit.
+// quickFrame bytes are checked in a fraction of a millisecond. New series can wait for their shard's lock.
 const quickFrame = 128 << 10
 
 func (h *Host) admit(c *call, size int) {

@@ -1,61 +1,70 @@
 package quota
 
 import (
-	"maps"
 	"time"
+
+	"harborline.example/tidemark/internal/store"
 )
 
-const (
-	// distrustFor is how long after a refusal a group does not count as steady. It only looks so.
-	distrustFor = time.Hour
-	// A group is steady once it has not grown for twice as long as it was seen to grow, or for longestWait.
-	longestWait = 5 * time.Minute
-)
+// A group is steady once it has not grown for twice as long as it was seen to grow, within these bounds.
+const shortestWait, longestWait = time.Second, 5 * time.Minute
 
-// trend follows a group's active size since it last counted as steady.
+// trend follows a group's counted size, to learn the size at which it holds steady.
 type trend struct {
+	steady    int64
+	inherited int64 // came with shards since, and passes for steady unless the group has been refused
+	dormant   int64 // came with shards too, but had ended, as all series have after a long outage
+
 	seenAt, grewAt time.Time
-	high, low      int64 // low is since grewAt
+	high           int64 // since it last held steady
 }
 
-// learnSteady notes the sizes of the groups that are not growing.
-func (l *Ledger) learnSteady(c *SeriesCounts) {
-	maps.DeleteFunc(l.refused, func(_ group, at time.Time) bool { return c.now.Sub(at) > distrustFor })
-	maps.DeleteFunc(l.steady, func(g group, _ int64) bool { return c.groups[g].size[resident] == 0 })
-	full := c.total[active] >= l.limit-l.limit/64 // a group may then be steady because another node refuses it
-	// Series that come with a shard have not grown, and no census has seen what they did before.
-	arrived, first := c.shards > l.shards, l.trends == nil
-	trends := make(map[group]trend, len(c.groups))
-	for g, t := range c.groups {
-		size, level := t.size[active], int64(0)
-		tr, known := l.trends[g]
-		switch {
-		case (first || arrived) && t.growing():
-			tr = trend{c.now.Add(-lately), c.now, size, size}
-		case first || arrived:
-			// What has filled a node is as still as the rest, once it is held back. But it is seldom small.
-			tr = (trend{c.now, c.now, size, size})
-			if !full || (arrived && size <= l.limit/2) {
-				level = size
-			}
-		case !known:
-			tr = trend{c.now, c.now, size, size}
-		case size > tr.high:
-			tr = trend{tr.seenAt, c.now, size, size}
-		default:
-			tr.low = min(tr.low, size)
-			if !full && c.now.Sub(tr.grewAt) >= min(longestWait, 2*tr.grewAt.Sub(tr.seenAt)) && t.newborns <= t.size[resident]-size {
-				level = tr.low
-				tr.high = size
-				tr.low = size
-			}
-		}
-		if _, refused := l.refused[g]; level > 0 && !refused {
-			// In a rollout the size falls as old series end, and the allowance must outlast that.
-			l.steady[g] = max(level, min(l.steady[g], t.size[resident]))
-		}
-		trends[g] = tr
+func (t *trend) steadySize() int64 { return t.steady + t.inherited }
+
+// settle takes a group for steady if it had held still for long enough when the node last had room. On a full node a runaway
+// holds still too.
+func (g *group) settle(roomyAt time.Time) {
+	wait := min(max(2*g.grewAt.Sub(g.seenAt), shortestWait), longestWait)
+	// A leak has fresh series at each scrape, however far apart those are. Mere churn has ended ones to match.
+	isLeaking := g.Newborn > g.Resident-g.Counted
+	if isLeaking || roomyAt.Sub(g.grewAt) < wait {
+		return
 	}
-	l.trends = trends
-	l.shards = max(l.shards, c.shards)
+	if g.Counted > 0 {
+		// In a rollout the size falls as old series end, and the allowance must outlast that.
+		g.steady = max(g.Counted, min(g.steadySize(), g.Resident))
+		g.inherited = 0
+		g.dormant = 0
+	}
+	g.high = g.Counted
+}
+
+// distrust keeps a group that is being refused from doubling again on each node that gets its shards.
+func (t *trend) distrust() {
+	t.inherited = 0
+	t.dormant = 0
+}
+
+// follow comes after a change by a sender.
+func (g *group) follow(c store.Change, now time.Time) {
+	if !c.Born && c.Counted > 0 {
+		woken := min(c.Counted, g.dormant)
+		g.dormant -= woken
+		g.inherited += woken
+	}
+	if g.Counted > g.high {
+		g.grewAt = now
+		g.high = g.Counted
+	}
+}
+
+// inherit takes series that have come or gone with a shard.
+func (t *trend) inherit(c store.Count) {
+	t.high = max(t.high+c.Counted, 0)
+	t.dormant = max(t.dormant+c.Resident-c.Counted, 0)
+	t.inherited += c.Counted
+	if t.inherited < 0 {
+		t.steady = max(t.steady+t.inherited, 0)
+		t.inherited = 0
+	}
 }

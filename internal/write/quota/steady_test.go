@@ -1,12 +1,12 @@
 package quota
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/store"
 )
 
 func TestAMetricThatKeepsGrowingNeverPassesForSteady(t *testing.T) {
@@ -19,84 +19,165 @@ func TestAMetricThatKeepsGrowingNeverPassesForSteady(t *testing.T) {
 				n.end(bad, -2*step, 0)
 			}
 		},
-		"new series come with two samples": func(n *node, _ int) {
-			for key, v := range n.live {
-				v.Oldest = 0
-				n.live[key] = v
-			}
+		"new series come with two samples": func(n *node, scrape int) {
+			n.write(request{src: bad, to: (scrape - 1) * step, times: ago(time.Hour)})
 		},
 		"a count falls between the old series and the new": func(n *node, scrape int) { n.scrape(bad, 0, (scrape-1)*step) },
 	} {
-		n := newNode()
-		for scrape := 1; scrape < 60; scrape++ {
-			disguise(n, scrape)
-			n.scrape(bad, 0, scrape*step)
-		}
-		counted, _ := n.ledger.Size()
-		require.LessOrEqual(t, counted, int64(limit+limit/16), name)
+		withNode(t, func(t *testing.T, n *node) {
+			for scrape := 1; scrape < 60; scrape++ {
+				disguise(n, scrape)
+				n.scrape(bad, 0, scrape*step)
+			}
+			require.LessOrEqual(t, n.counted(), limit+limit/16, name)
+		})
 	}
 }
 
 func TestAMetricThatHasStoppedGrowingBecomesSteady(t *testing.T) {
-	n, web := newNode(), of("web", "x")
-	for size := 100; size <= 1200; size += 100 {
-		n.scrape(web, 0, size)
-	}
-	for range 30 {
-		n.scrape(web, 0, 1200)
-	}
-	require.Zero(t, n.scrape(web, 0, 2400))
+	withNode(t, func(t *testing.T, n *node) {
+		web := of("web", "x")
+		for size := 100; size <= 1200; size += 100 {
+			n.scrape(web, 0, size)
+		}
+		for range 30 {
+			n.scrape(web, 0, 1200)
+		}
+		require.Zero(t, n.scrape(web, 0, 2400))
+	})
 }
 
-// fullNode has a steady metric, and one that has filled the rest and is held back.
-func fullNode() (n *node, web, bad source) {
-	n, web, bad = newNode(), of("web", "x"), of("bad", "y")
+// fill gives a node a steady metric, and a runaway that takes the rest and is refused.
+func (n *node) fill(web, bad source) {
 	for range 3 {
 		n.scrape(web, 0, limit/4)
 	}
 	for size := 50; size <= limit; size += 50 {
 		n.scrape(bad, 0, size)
 	}
-	n.now = n.now.Add(2 * time.Minute)
+	n.pass(2 * time.Minute)
 	n.scrape(web, 0, limit/4)
 	n.scrape(bad, 0, limit)
-	return n, web, bad
+}
+
+func runaways() map[string]source {
+	return map[string]source{
+		"a label":     of("bad", "y"),
+		"metric name": func(i int) labels.Labels { return of("bad", fmt.Sprint("y", i))(0) },
+		"job":         func(i int) labels.Labels { return of(fmt.Sprint("bad", i), "y")(0) },
+	}
 }
 
 func TestARestartAtTheLimitChangesNoAllowance(t *testing.T) {
-	n, web, bad := fullNode()
-	refused := n.scrape(bad, 0, limit)
-	require.Positive(t, refused)
-	for range 3 {
-		n.ledger = Restore(limit, n.ledger.Save())
-		require.Equal(t, refused, n.scrape(bad, 0, limit))
+	for name, bad := range runaways() {
+		withNode(t, func(t *testing.T, n *node) {
+			web := of("web", "x")
+			n.fill(web, bad)
+			refused := n.scrape(bad, 0, limit)
+			require.Positive(t, refused, name)
+			for range 3 {
+				n.start(Restore(limit, n.ledger.Save(time.Now())))
+				require.Equal(t, refused, n.scrape(bad, 0, limit), name)
+			}
+			require.Zero(t, n.scrape(web, 0, limit/2), name)
+			require.Zero(t, n.scrape(of("newcomer", "z"), 0, limit/16), name)
+		})
 	}
-	require.Zero(t, n.scrape(web, 0, limit/2))
 }
 
 func TestANodeThatGetsFullShardsLetsASteadyMetricRollOut(t *testing.T) {
-	n, web, bad := fullNode()
-	before := len(n.live)
-	n.ledger = Restore(limit, []byte("damaged"))
-	c := NewCensus(n.now)
-	c.shards = 1
-	for _, v := range n.live {
-		c.Add(store.Vitals{Labels: v.Labels, Oldest: v.Oldest, Newest: v.Newest})
+	for name, bad := range runaways() {
+		for _, hearsFirst := range []bool{false, true} {
+			withNode(t, func(t *testing.T, n *node) {
+				web := of("web", "x")
+				n.fill(web, bad)
+				before, told, heir := n.live(), n.ledger.Tell(time.Now()), Restore(limit, []byte("damaged"))
+				if hearsFirst {
+					require.NoError(t, heir.Hear(told, time.Now()))
+				}
+				n.start(heir)
+				require.NoError(t, heir.Hear(told, time.Now()))
+				require.Nil(t, heir.Tell(time.Now()), "two nodes would keep a refusal alive for ever")
+				n.scrape(bad, 0, 2*limit)
+				require.Equal(t, before, n.live(), name)
+				require.Zero(t, n.scrape(web, 0, limit/2), name)
+			})
+		}
 	}
-	n.ledger.Update(c)
-	n.scrape(bad, 0, 2*limit)
-	require.LessOrEqual(t, len(n.live), before+limit/16)
-	require.Zero(t, n.scrape(web, 0, limit/2))
+}
+
+// Until an upgrade is finalized, nodes do not tell each other what they refuse.
+func TestARunawayThatAnHeirHasNotHeardOfStopsNoRollout(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		web, bad := of("web", "x"), of("bad", "y")
+		n.fill(web, bad)
+		n.start(New(limit))
+		require.Positive(t, n.scrape(bad, 0, 2*limit))
+		require.Zero(t, n.scrape(web, 0, limit/2))
+		require.Zero(t, n.scrape(of("newcomer", "z"), 0, limit/16))
+	})
+}
+
+func TestANodeThatGetsFullShardsLetsALargeMetricDouble(t *testing.T) {
+	const size = limit * 6 / 10
+	for _, outage := range []time.Duration{0, 10 * time.Minute} {
+		withNode(t, func(t *testing.T, n *node) {
+			web := of("web", "x")
+			for range 3 {
+				n.scrape(web, 0, size)
+			}
+			for range 3 {
+				n.pass(time.Minute)
+				n.scrape(web, 0, size)
+				n.scrape(of("rest", "y"), 0, limit-size)
+			}
+			n.pass(outage)
+			n.start(New(limit))
+			n.scrape(of("rest", "y"), 0, limit-size)
+			n.scrape(web, 0, size)
+			require.Zero(t, n.scrape(web, 0, 2*size), "after an outage of %v", outage)
+		})
+	}
+}
+
+func TestARefusalIsForgotten(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		n.fill(of("web", "x"), of("bad", "y"))
+		n.pass(tellFor + time.Second)
+		require.Nil(t, n.ledger.Tell(time.Now()))
+		require.NotNil(t, n.ledger.Save(time.Now()))
+		require.Empty(t, Restore(2*limit, n.ledger.Save(time.Now())).refusals, "the node has more memory")
+		n.pass(distrustFor)
+		require.Nil(t, n.ledger.Save(time.Now()))
+	})
+}
+
+func FuzzRefusals(f *testing.F) {
+	l, now := New(limit), time.Now()
+	l.refusals[key{3, 5}] = refusal{now, now}
+	f.Add(l.Save(now))
+	f.Add(l.Tell(now))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		l := Restore(limit, data)
+		before := len(l.refusals)
+		if err := l.Hear(data, now); err != nil {
+			require.Len(t, l.refusals, before)
+		}
+		saved := l.Save(now)
+		require.Len(t, Restore(limit, saved).refusals, len(l.refusals))
+	})
 }
 
 func TestAMetricThatWasNeverSteadyMayReplaceItsEndedSeries(t *testing.T) {
-	n, api, noisy := newNode(), of("api", "x"), of("noisy", "y")
-	n.scrape(api, 0, limit/4)
-	n.scrape(noisy, 0, limit*11/16)
-	require.Positive(t, n.scrape(noisy, 0, limit))
-	require.Zero(t, n.scrape(of("newcomer", "z"), 0, limit/16))
-	n.end(api, 0, limit/4)
-	for from := limit; from < limit+limit/4; from += 20 {
-		require.Zero(t, n.scrape(api, from, from+20))
-	}
+	withNode(t, func(t *testing.T, n *node) {
+		api, noisy := of("api", "x"), of("noisy", "y")
+		n.scrape(api, 0, limit/4)
+		n.scrape(noisy, 0, limit*11/16)
+		require.Positive(t, n.scrape(noisy, 0, limit))
+		require.Zero(t, n.scrape(of("newcomer", "z"), 0, limit/16))
+		n.end(api, 0, limit/4)
+		for from := limit; from < limit+limit/4; from += 20 {
+			require.Zero(t, n.scrape(api, from, from+20))
+		}
+	})
 }
