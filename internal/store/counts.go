@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/pairs"
@@ -42,6 +43,10 @@ type tally struct {
 	weight   uint8 // see Weight. The longest labels weigh 129
 	standing standing
 	touched  bool // it is in counts.touched
+}
+
+func newTally(lset labels.Labels) tally {
+	return tally{weight: uint8(min(Weight(lset), math.MaxUint8))}
 }
 
 // counts is under the shard's mu.
@@ -124,7 +129,7 @@ func (sh *Shard) touch(slot uint32) {
 		}
 		slot = c.Slot()
 	}
-	if t := &sh.live.tallies[slot]; !t.touched {
+	if t := sh.live.tallyAt(slot); !t.touched {
 		t.touched = true
 		sh.counts.touched = append(sh.counts.touched, slot)
 	}
@@ -137,9 +142,9 @@ func (sh *Shard) recount(now time.Time) {
 		if sh.live.inSlot(slot) == nil { // It has retired since.
 			continue
 		}
-		sh.live.tallies[slot].touched = false
+		sh.live.tallyAt(slot).touched = false
 		v := sh.recalledTimesOf(slot)
-		isBorn := sh.live.tallies[slot].standing == 0 && !v.isHistory(now)
+		isBorn := sh.live.tallyAt(slot).standing == 0 && !v.isHistory(now)
 		sh.eachStanding(slot, v, now, func(member uint32, to standing) { sh.setStanding(member, to, isBorn) })
 		c.late = sh.appendLate(c.late, slot, v, now)
 	}
@@ -222,7 +227,7 @@ func (v Vitals) isHistory(now time.Time) bool {
 
 // setStanding moves a live slot between counts. The next recount publishes that.
 func (sh *Shard) setStanding(slot uint32, to standing, isBorn bool) {
-	t, s := &sh.live.tallies[slot], sh.live.at(slot)
+	t, s := sh.live.tallyAt(slot), sh.live.at(slot)
 	from := t.standing
 	if from == to {
 		return
@@ -265,7 +270,7 @@ func (sh *Shard) appendLate(dst []Late, slot uint32, v Vitals, now time.Time) []
 	if sh.counts.counter == nil || v.Oldest > v.Newest || !v.Ended(now) {
 		return dst
 	}
-	late := Late{Weight: int64(sh.live.tallies[slot].weight), EndsAt: math.MaxInt64, RetiresAt: math.MaxInt64}
+	late := Late{Weight: int64(sh.live.tallyAt(slot).weight), EndsAt: math.MaxInt64, RetiresAt: math.MaxInt64}
 	if endsAt := v.Newest + maxSilence.Milliseconds(); endsAt < now.UnixMilli() && v.standing(now)&isCounted != 0 {
 		late.EndsAt = endsAt
 	}
@@ -320,13 +325,13 @@ func (sh *Shard) reviewFrom(from uint32, now time.Time, changed []uint32, late [
 		if s == nil || s.is(aStream) {
 			continue
 		}
-		isPlain := sh.live.tallies[slot].standing == usual && !s.is(replicated)
+		isPlain := sh.live.tallyAt(slot).standing == usual && !s.is(replicated)
 		if isPlain && s.newest+silenceOf(s.gap).Milliseconds() >= nowMillis { // nearly all
 			continue
 		}
 		v, isOutdated := sh.recalledTimesOf(slot), false
 		sh.eachStanding(slot, v, now, func(member uint32, to standing) {
-			isOutdated = isOutdated || sh.live.tallies[member].standing != to
+			isOutdated = isOutdated || sh.live.tallyAt(member).standing != to
 		})
 		if isOutdated {
 			changed = append(changed, slot)

@@ -277,10 +277,10 @@ func (l *liveSet) read(r *wire.Reader, form labelForm) (loaded map[uint32]int64)
 	pooled := form != spelledOut
 	n := r.Count()
 	l.places = make([]uint32, n)
-	l.tallies = make([]tally, n)
 	capacity := min(n, max(pool.Added, 64))
 	l.series = make([]series, 0, capacity)
 	l.identities = make([]identity, 0, capacity)
+	l.tallies = make([]tally, 0, capacity)
 	slots := make([]uint32, 0, capacity)
 	var (
 		s    series
@@ -323,9 +323,10 @@ func (l *liveSet) read(r *wire.Reader, form labelForm) (loaded map[uint32]int64)
 		} else {
 			s.key, s.traits = segment.KeyOf(lset), 0
 		}
-		l.count(uint32(slot), &s, lset, +1)
+		l.count(&s, lset, +1)
 		l.series = append(l.series, s)
 		l.identities = append(l.identities, id)
+		l.tallies = append(l.tallies, newTally(lset))
 		slots = append(slots, uint32(slot))
 		l.places[slot] = uint32(len(l.series))
 	}
