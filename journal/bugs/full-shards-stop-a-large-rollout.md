@@ -1,4 +1,4 @@
-# A node that was given full shards does not let a large metric double (open)
+# A node that was given full shards does not let a large metric double
 
 **Found by** the model that compared the documents with the promises, by which a steady metric may always double.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A metric that has filled a node and is held back looks as still as a steady one. Only the ledger of a node that saw it grow knows which it is, and a ledger does not move with a shard. So the new node judges by size.
 
-**Not fixed, and not tried.** Trusting every size would let a runaway double at each move. A fix must send the ledger's steady and refused groups with a shard's copy.
+**Fix.** Trusting every size would let a runaway double at each move. So [nodes tell each other what they refuse](../series-counts.md), and an heir trusts the rest.
 
-**Test.** `TestKnownANodeThatGetsFullShardsLetsNoLargeMetricDouble`.
+**Test.** `TestANodeThatGetsFullShardsLetsALargeMetricDouble`.

@@ -6,9 +6,10 @@
 
 **Cause.** Each primary admits a burst by its own ledger, so a job can get three times its part. The ledger takes the excess for series that came back unasked, and does not hold it against newcomers.
 
-**Not fixed.** A census does not say how a series came. Undoing the other fix would cure this, and bring back a worse bug: new jobs that get 400 for good.
+**Why it stayed.** A census does not say how a series came. Undoing the other fix would cure this, and bring back a worse bug: new jobs that get 400 for good.
 
 **Tried.** Each job was held to have taken up to its whole eighth, instead of half of what was left. That cured this, but two jobs whose series came back then kept out ten of a new job's ten series, in `TestJobsThatComeBackBeyondTheLimitLeaveRoomForOthers`.
-Not tried: counting the series that are born between two censuses while the node is over its limit.
 
-**Test.** `TestKnownJobsThatSeveralPrimariesAdmitPassTheReserve`.
+**Fix.** [Counts that are kept](../series-counts.md) tell a birth from a return, and only births use up the reserve.
+
+**Test.** `TestJobsThatOtherPrimariesAdmitUseUpTheReserve`.
