@@ -44,7 +44,7 @@ func datings() map[string][]string {
 			"write/quota Save", "write/quota mayWait",
 		},
 		"it decides when work is done, or in what pieces": {
-			"store keepTails", "store mergeSpan", "store oldSamples", "store/moves sliceEnd",
+			"store keepTails", "store/shardfile MergeSpan", "store oldSamples", "store/moves sliceEnd",
 			"write/host busyLocked", "write/host reply", "write/route armLocked", "write/route deletePiecemeal",
 			"write/route expire", "write/route submit",
 		},

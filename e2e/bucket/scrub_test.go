@@ -31,7 +31,7 @@ func (f folder) remoteObjects(t *testing.T) (paths []string) {
 	inv, err := store.DecodeInventory(head.Inventory)
 	require.NoError(t, err)
 	for _, ref := range head.Objects {
-		if slices.ContainsFunc(inv.Remote(), func(o store.Object) bool { return o.Name() == ref.Name }) {
+		if slices.ContainsFunc(inv.Remote(), func(o objects.Object) bool { return o.Name() == ref.Name }) {
 			paths = append(paths, filepath.Join(string(f), ref.Key(0)))
 		}
 	}

@@ -106,10 +106,10 @@ func (sh *Shard) verify(pace func(bytes int) error) error {
 		return sh.wrap(err)
 	}
 	for _, f := range files {
-		if f.inMemory() {
+		if f.InMemory() {
 			continue
 		}
-		if err := f.Verify(filepath.Join(sh.dir, f.name()), pace); err != nil {
+		if err := f.Verify(filepath.Join(sh.dir, f.Name()), pace); err != nil {
 			// Compaction may have deleted the file since.
 			if now, _, closed := sh.view(); closed != nil {
 				return sh.wrap(closed)

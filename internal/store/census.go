@@ -126,7 +126,7 @@ func (sh *Shard) EachRetired(ms []*labels.Matcher, since int64, visit func(Vital
 		sh.eachRetireeIn(ms, mint, math.MaxInt64, func(r *retiree) { note(r.entry()) })
 	})
 	for i := 0; i < len(files) && err == nil; i++ {
-		err = files[i].wrap(files[i].Select(ms, mint, math.MaxInt64, note))
+		err = files[i].Wrap(files[i].Select(ms, mint, math.MaxInt64, note))
 	}
 	for _, v := range lives {
 		if !sh.IsLive(v.Labels) {

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // Checkpoint is a shard's state at Position, with its samples on disk.
@@ -79,17 +80,17 @@ func (sh *Shard) flush() (published, error) {
 
 // fileOf packs a capture straight to disk. If that fails, or an older file is not there yet, it packs into memory, and
 // writeFiles tries again. The caller holds disk.
-func (sh *Shard) fileOf(c *capture) (*file, error) {
+func (sh *Shard) fileOf(c *capture) (*shardfile.File, error) {
 	files, _, _ := sh.view()
-	if !slices.ContainsFunc(files, (*file).inMemory) && sh.store.mayMap() == nil {
+	if !slices.ContainsFunc(files, (*shardfile.File).InMemory) && sh.store.mayMap() == nil {
 		path, seg, err := sh.store.spool(c.pack)
-		f := &file{Segment: seg, index: c.history.Last.Index}
+		f := &shardfile.File{Segment: seg, Index: c.history.Last.Index}
 		if err == nil && sh.adopt(path, f) == nil {
 			return f, nil
 		}
 	}
 	seg, err := c.packInMemory()
-	return &file{Segment: seg, index: c.history.Last.Index}, err
+	return &shardfile.File{Segment: seg, Index: c.history.Last.Index}, err
 }
 
 // compress encodes a state into memory of just its size.
@@ -148,15 +149,15 @@ func (sh *Shard) capture() (*capture, error) {
 func (c *capture) empty() bool { return c.unflushed == 0 && len(c.retirees) == 0 }
 
 // release swaps what c captured for the file that now holds it.
-func (sh *Shard) release(c *capture, f *file) {
+func (sh *Shard) release(c *capture, f *shardfile.File) {
 	tails := c.demand.tails(c.frozen)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	f.after = sh.published.position.Index
+	f.After = sh.published.position.Index
 	if len(sh.files) > 0 {
-		f.after = max(f.after, sh.files[len(sh.files)-1].index)
+		f.After = max(f.After, sh.files[len(sh.files)-1].Index)
 	}
-	sh.setFiles(append(slices.Clip(sh.files), f))
+	sh.files = append(slices.Clip(sh.files), f)
 	sh.frozen = nil
 	sh.unflushed -= c.unflushed
 	sh.arena.Thaw()
@@ -184,7 +185,7 @@ func (sh *Shard) release(c *capture, f *file) {
 func (sh *Shard) writeFiles() error {
 	for {
 		files, p, _ := sh.view()
-		i := slices.IndexFunc(files, (*file).inMemory)
+		i := slices.IndexFunc(files, (*shardfile.File).InMemory)
 		if i < 0 {
 			return nil
 		}
@@ -198,11 +199,11 @@ func (sh *Shard) writeFiles() error {
 		if err != nil {
 			return err
 		}
-		f := &file{Segment: seg, after: files[i].after, index: files[i].index}
+		f := &shardfile.File{Segment: seg, After: files[i].After, Index: files[i].Index}
 		if err := sh.adopt(path, f); err != nil {
 			return err
 		}
-		sh.install(slices.Concat(files[:i], []*file{f}, files[i+1:]), p)
+		sh.install(slices.Concat(files[:i], []*shardfile.File{f}, files[i+1:]), p)
 	}
 }
 
@@ -219,7 +220,7 @@ func (cp *Checkpoint) Publish() error {
 	if err != nil || cp.Position.Index <= p.position.Index {
 		return sh.wrap(err)
 	}
-	if cp.Position.Index < sh.deletions.last() {
+	if cp.Position.Index < sh.deletions.Last() {
 		return sh.wrap(ErrOutdated)
 	}
 	if err := sh.makeDir(); err != nil {

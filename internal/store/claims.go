@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/store/claims"
 	"harborline.example/tidemark/internal/store/evidence"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/suspect"
 )
 
@@ -46,7 +47,7 @@ func (sh *Shard) seekForClaims(b *batch.Batch, before int64, old evidence.Reques
 	}
 	files, _, _ := sh.view()
 	return slices.DeleteFunc(apart, func(key segment.Key) bool {
-		return !slices.ContainsFunc(files, func(f *file) bool {
+		return !slices.ContainsFunc(files, func(f *shardfile.File) bool {
 			span := segment.NoTimes()
 			return f.MinT < before && f.Span(key, &span) == nil && span.Overlaps(floor, before)
 		})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +26,7 @@ import (
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // A deletion takes its samples out of the files, so reads know nothing of it. It moves what is in memory to a file, rewrites
@@ -47,8 +46,8 @@ type rewrite struct {
 	entry     [sha256.Size]byte   // a hash, since it may be long, and every shard may have it
 	selectors [][]*labels.Matcher // which pass over the metrics that were hidden
 	until     time.Time
-	keys      []segment.Key     // whose samples the files are without
-	files     map[*file]spooled // by the file that they replace; without a segment if that is untouched
+	keys      []segment.Key               // whose samples the files are without
+	files     map[*shardfile.File]spooled // by the file that they replace; without a segment if that is untouched
 }
 
 type spooled struct {
@@ -139,7 +138,7 @@ func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error
 func (sh *Shard) addSeries(r *segment.Removal, series []segment.Key) error {
 	for _, k := range series {
 		r.Keys = append(r.Keys, k, legacy.SourcesOf(k), legacy.LoadsOf(k))
-		replicas, err := sh.namedReplicas(k, allTimes())
+		replicas, err := sh.namedReplicas(k, segment.AllTimes())
 		if err != nil {
 			return err
 		}
@@ -172,7 +171,7 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 	entry := sha256.Sum256(d.Append(nil))
 	if sh.rewrite == nil || sh.rewrite.entry != entry {
 		sh.discardRewrite()
-		sh.rewrite = &rewrite{entry: entry, selectors: d.Selectors, files: map[*file]spooled{}}
+		sh.rewrite = &rewrite{entry: entry, selectors: d.Selectors, files: map[*shardfile.File]spooled{}}
 	}
 	defer func() { sh.rewrite.until = time.Now().Add(preparedFor) }()
 	files, _, err := sh.view()
@@ -204,7 +203,7 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 		if touched {
 			out.path, out.seg, err = sh.store.spool(func(w io.Writer) error { return f.Without(ctx, w, r, left) })
 		}
-		if err = f.wrap(err); err == nil {
+		if err = f.Wrap(err); err == nil {
 			sh.rewrite.files[f] = out
 		}
 	}
@@ -220,7 +219,7 @@ func (rw *rewrite) extend(r *segment.Removal) error {
 			break
 		}
 		if touched, err := f.Touches(added); err != nil {
-			return f.wrap(err)
+			return f.Wrap(err)
 		} else if touched {
 			_ = os.RemoveAll(out.path) // or the next start will
 			delete(rw.files, f)
@@ -264,21 +263,21 @@ func (sh *Shard) mayCompact() bool {
 func (sh *Shard) Deleting() bool {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	return sh.deletions.last() > sh.published.position.Index
+	return sh.deletions.Last() > sh.published.position.Index
 }
 
 // LastDeletion returns the index of the last entry that deleted samples, or 0.
 func (sh *Shard) LastDeletion() uint64 {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	return sh.deletions.lastSeen()
+	return sh.deletions.LastSeen()
 }
 
 // LastRemoval returns the index of the last entry that may have led to samples leaving the files. It matches the files while disk is held.
 func (sh *Shard) LastRemoval() uint64 {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	return max(sh.deletions.last(), sh.moves.DroppedAt)
+	return max(sh.deletions.Last(), sh.moves.DroppedAt)
 }
 
 // Fence is what an entry's stamp must name for it to take effect.
@@ -308,11 +307,11 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 		return err
 	}
 	sh.mu.Lock()
-	if sh.deletions.has(d.ID) || (len(r.Keys) == 0 && d.ID == 0) { // one with an identity is recorded even if it finds nothing
+	if sh.deletions.Has(d.ID) || (len(r.Keys) == 0 && d.ID == 0) { // one with an identity is recorded even if it finds nothing
 		defer sh.mu.Unlock()
 		sh.history.Add(pos)
 		sh.fence = fence
-		if !sh.deletions.has(d.ID) {
+		if !sh.deletions.Has(d.ID) {
 			sh.deleteBesideSamples(d)
 		}
 		return sh.wrap(sh.err)
@@ -321,7 +320,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 	return sh.remove(pos, *d, r, func(newest int64) {
 		sh.fence = fence
 		sh.noteDeleter(pos, d)
-		sh.deletions = sh.deletions.with(deletion{index: pos.Index, id: d.ID, Range: segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
+		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, ID: d.ID, Range: segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
 		sh.deleteBesideSamples(d)
 		if d.OnlyKept { // A suspicion may be about the shard's own series.
 			return
@@ -375,19 +374,19 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 	if err != nil {
 		return err
 	}
-	var files []*file
+	var files []*shardfile.File
 	newest := int64(math.MinInt64)
 	for _, f := range old {
 		out := sh.rewrite.files[f]
-		newest = max(newest, f.newest())
+		newest = max(newest, f.Newest())
 		if out.seg == nil {
 			files = append(files, f)
 		} else if out.seg.Samples > 0 || out.seg.Retired.MinT <= out.seg.Retired.MaxT {
-			f = &file{Segment: out.seg, number: sh.nextFile, level: f.level, after: f.after, index: f.index}
+			f = &shardfile.File{Segment: out.seg, Number: sh.nextFile, Level: f.Level, After: f.After, Index: f.Index}
 			sh.nextFile = sh.nextFile + 1
 			files = append(files, f)
 			if err == nil {
-				err = os.Link(out.path, filepath.Join(sh.dir, f.name()))
+				err = os.Link(out.path, filepath.Join(sh.dir, f.Name()))
 			}
 		}
 	}
@@ -401,7 +400,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 	sh.attachSources(files)
 	sh.mu.Lock()
 	sh.history.Add(pos)
-	sh.setFiles(files)
+	sh.files = files
 	sh.arena.SetTails(nil)
 	sh.generation = sh.generation + 1
 	record(newest)
@@ -440,7 +439,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 }
 
 // liveSpans returns, by slot, the ranges that the removal's live series have in some files.
-func (sh *Shard) liveSpans(files []*file, r *segment.Removal) (map[uint32]segment.Range, error) {
+func (sh *Shard) liveSpans(files []*shardfile.File, r *segment.Removal) (map[uint32]segment.Range, error) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	spans := map[uint32]segment.Range{}
@@ -454,7 +453,7 @@ func (sh *Shard) liveSpans(files []*file, r *segment.Removal) (map[uint32]segmen
 			for _, stream := range streams {
 				for _, f := range files {
 					if err := f.Span(stream, &span); err != nil {
-						return nil, f.wrap(err)
+						return nil, f.Wrap(err)
 					}
 				}
 			}
@@ -471,15 +470,15 @@ func (sh *Shard) liveSpans(files []*file, r *segment.Removal) (map[uint32]segmen
 func histogramCount(h *histogram.FloatHistogram) float64 { return h.Count }
 
 // withDelay returns a series' life, given the span of its streams' samples. If a replica's stale marker ends that, it may be shown later.
-func withDelay(span segment.Range, files []*file, streams []segment.Key) (segment.Range, error) {
+func withDelay(span segment.Range, files []*shardfile.File, streams []segment.Key) (segment.Range, error) {
 	if len(streams) < 2 || span.MinT > span.MaxT {
 		return span, nil
 	}
 	for _, stream := range streams {
 		last := Samples{Reduce: histogramCount}
-		err := requireLocal(files, stream, segment.Range{MinT: span.MaxT, MaxT: span.MaxT})
+		err := shardfile.RequireLocal(files, stream, segment.Range{MinT: span.MaxT, MaxT: span.MaxT})
 		if err == nil {
-			err = loadFiles(files, stream, span.MaxT, span.MaxT, &last)
+			err = shardfile.Load(files, stream, span.MaxT, span.MaxT, &last)
 		}
 		unknown := errors.Is(err, segment.ErrRemote)
 		if err != nil && !unknown {
@@ -494,17 +493,17 @@ func withDelay(span segment.Range, files []*file, streams []segment.Key) (segmen
 }
 
 // removeFiles deletes files from the shard's folder, unless they are kept. The caller holds disk.
-func (sh *Shard) removeFiles(files, kept []*file) (err error) {
+func (sh *Shard) removeFiles(files, kept []*shardfile.File) (err error) {
 	for _, f := range files {
 		if !slices.Contains(kept, f) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(sh.dir, f.name())))
+			err = errors.Join(err, os.RemoveAll(filepath.Join(sh.dir, f.Name())))
 		}
 	}
 	return err
 }
 
 // publishedFiles returns the files of the published checkpoint, given the present ones. The caller holds disk.
-func (sh *Shard) publishedFiles(p *published, files []*file) []*file {
+func (sh *Shard) publishedFiles(p *published, files []*shardfile.File) []*shardfile.File {
 	if sh.Deleting() {
 		return sh.superseded
 	}
@@ -514,90 +513,4 @@ func (sh *Shard) publishedFiles(p *published, files []*file) []*file {
 // follows reports whether the changes since a position are on record. Those of a deletion are not. The caller holds mu.
 func (sh *Shard) follows(metric string, since cluster.Position) bool {
 	return sh.err == nil && sh.history.Holds(since) && since.Index >= sh.lastDeletionFor(metric)
-}
-
-// deletion says that an entry removed samples from a range. A replica that has missed it cannot keep its files of that range.
-type deletion struct {
-	index, id uint64
-	segment.Range
-	unseen bool // it cleared the hidden remains of a metric, so no answer has changed
-}
-
-// touches reports whether the deletion may have changed a file of some extent.
-func (d deletion) touches(e segment.Extent) bool {
-	return e.Samples.Overlaps(d.MinT, d.MaxT) || e.Retired.Overlaps(d.MinT, d.MaxT)
-}
-
-// deletions are in the order of the log. The list is replaced, never changed.
-type deletions []deletion
-
-func (ds deletions) last() uint64 {
-	if len(ds) == 0 {
-		return 0
-	}
-	return ds[len(ds)-1].index
-}
-
-// lastSeen is last for the deletions that readers can notice.
-func (ds deletions) lastSeen() uint64 {
-	for _, d := range slices.Backward(ds) {
-		if !d.unseen {
-			return d.index
-		}
-	}
-	return 0
-}
-
-// looseFrom returns the earliest time, from mint on, at which a listing in a catalog may end without a sample. The
-// deletions of 0.2.0, which have an id, left such listings. So does one that begins before the horizon, in a remote file.
-func (ds deletions) looseFrom(mint, horizon int64) int64 {
-	from := int64(math.MaxInt64)
-	for _, d := range ds {
-		if d.id != 0 && d.MaxT >= mint {
-			from = min(from, d.MinT)
-		}
-		if noSamples < d.MinT && d.MinT < horizon && d.MinT > mint {
-			from = min(from, d.MinT-1)
-		}
-	}
-	return from
-}
-
-func (ds deletions) has(id uint64) bool {
-	return id != 0 && slices.ContainsFunc(ds, func(d deletion) bool { return d.id == id })
-}
-
-// deletionsKept are remembered even if their times are past retention, since another try of one may still arrive.
-const deletionsKept = 256
-
-func (ds deletions) with(d deletion, floor int64) deletions {
-	old := max(len(ds)-deletionsKept, 0)
-	return slices.Concat(slices.DeleteFunc(slices.Clone(ds[:old]), func(d deletion) bool { return d.MaxT < floor }), ds[old:], deletions{d})
-}
-
-// One of these begins each deletion in a checkpoint's state. Up to 0.3.0 the pairs followed them, with marks from 0 to 4.
-const deletionMark, unseenMark = 2, 5
-
-func (ds deletions) append(dst []byte) []byte {
-	for _, d := range ds {
-		mark := byte(deletionMark)
-		if d.unseen {
-			mark = unseenMark
-		}
-		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, mark), d.index), d.id)
-		dst = binary.AppendVarint(binary.AppendVarint(dst, d.MinT), d.MaxT)
-	}
-	return dst
-}
-
-func readDeletions(r *wire.Reader) (ds deletions) {
-	for {
-		ahead := *r
-		mark := ahead.Byte()
-		if mark != deletionMark && mark != unseenMark {
-			return ds
-		}
-		r.Byte()
-		ds = append(ds, deletion{r.Uvarint(), r.Uvarint(), segment.Range{MinT: r.Varint(), MaxT: r.Varint()}, mark == unseenMark})
-	}
 }

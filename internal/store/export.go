@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -43,17 +44,17 @@ type Export struct {
 	check  func() // looks for damage in the shard, once
 	ctx    context.Context
 	cancel context.CancelFunc
-	files  map[blob]*segment.Segment
+	files  map[shardfile.Blob]*segment.Segment
 
 	mu    sync.Mutex
-	blobs map[blob]io.ReaderAt
+	blobs map[shardfile.Blob]io.ReaderAt
 	cuts  map[string]*cut // by request
 }
 
 // cut is a part of a file that is being made.
 type cut struct {
 	done chan struct{}
-	blob
+	shardfile.Blob
 	err error
 }
 
@@ -63,13 +64,13 @@ func (sh *Shard) Export() (*Export, error) {
 	if err != nil {
 		return nil, sh.wrap(err)
 	}
-	files, state := p.files, blob{int64(p.size), p.checksum}
+	files, state := p.files, shardfile.Blob{int64(p.size), p.checksum}
 	e := &Export{
-		Position: p.position, Listing: holdingsOf(p.position, files).append(state.append(nil)), store: sh.store,
-		files: map[blob]*segment.Segment{}, blobs: map[blob]io.ReaderAt{state: bytes.NewReader(p.state)}, cuts: map[string]*cut{},
+		Position: p.position, Listing: shardfile.HoldingsOf(p.position, files).Append(state.Append(nil)), store: sh.store,
+		files: map[shardfile.Blob]*segment.Segment{}, blobs: map[shardfile.Blob]io.ReaderAt{state: bytes.NewReader(p.state)}, cuts: map[string]*cut{},
 	}
 	for _, f := range files {
-		e.files[f.holding().blob], e.blobs[f.holding().blob] = f.Segment, f
+		e.files[f.Holding().Blob], e.blobs[f.Holding().Blob] = f.Segment, f
 	}
 	e.check = sync.OnceFunc(func() { sh.store.report(sh, "copy", sh.verify(func(int) error { return nil })) })
 	e.ctx, e.cancel = context.WithCancel(sh.store.ctx)
@@ -87,19 +88,19 @@ func (e *Export) Serve(req []byte) ([]byte, error) {
 	}
 	r := wire.NewReader(req)
 	kind := r.Byte()
-	b := readBlob(r)
+	b := shardfile.ReadBlob(r)
 	if kind == askCut {
-		part := readExtent(r)
+		part := shardfile.ReadExtent(r)
 		if r.Done() == nil && e.files[b] != nil {
 			return e.serveCut(string(req), e.files[b], part)
 		}
-	} else if offset := r.Uvarint(); kind == askChunk && r.Done() == nil && offset < uint64(b.size) {
+	} else if offset := r.Uvarint(); kind == askChunk && r.Done() == nil && offset < uint64(b.Size) {
 		e.mu.Lock()
 		from := e.blobs[b]
 		e.mu.Unlock()
 		if from != nil {
-			chunk := make([]byte, min(ChunkBytes, b.size-int64(offset)))
-			_, err := io.ReadFull(io.NewSectionReader(from, int64(offset), b.size), chunk)
+			chunk := make([]byte, min(ChunkBytes, b.Size-int64(offset)))
+			_, err := io.ReadFull(io.NewSectionReader(from, int64(offset), b.Size), chunk)
 			if err != nil {
 				e.check()
 			}
@@ -120,7 +121,7 @@ func (e *Export) serveCut(req string, from *segment.Segment, part segment.Extent
 	e.mu.Unlock()
 	select {
 	case <-c.done:
-		return c.append(nil), c.err
+		return c.Append(nil), c.err
 	case <-time.After(cutWait):
 		return nil, nil
 	}
@@ -144,8 +145,8 @@ func (e *Export) make(c *cut, from *segment.Segment, part segment.Extent) {
 	if c.err == nil {
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		c.blob = blob{seg.Size(), seg.Checksum}
-		e.blobs[c.blob] = seg
+		c.Blob = shardfile.Blob{seg.Size(), seg.Checksum}
+		e.blobs[c.Blob] = seg
 	} else if errors.Is(c.err, ErrCorrupt) {
 		e.check()
 	}
@@ -155,13 +156,13 @@ func (e *Export) make(c *cut, from *segment.Segment, part segment.Extent) {
 type Peer func(req []byte) ([]byte, error)
 
 // download writes a blob from an offset on.
-func (p Peer) download(b blob, offset int64, out io.Writer) error {
-	for offset < b.size {
-		chunk, err := p(binary.AppendUvarint(b.append([]byte{askChunk}), uint64(offset)))
+func (p Peer) download(b shardfile.Blob, offset int64, out io.Writer) error {
+	for offset < b.Size {
+		chunk, err := p(binary.AppendUvarint(b.Append([]byte{askChunk}), uint64(offset)))
 		if err != nil {
 			return err
 		}
-		if int64(len(chunk)) != min(ChunkBytes, b.size-offset) {
+		if int64(len(chunk)) != min(ChunkBytes, b.Size-offset) {
 			return fmt.Errorf("%w: a chunk of the wrong size", ErrCorrupt)
 		}
 		if _, err := out.Write(chunk); err != nil {
@@ -173,15 +174,15 @@ func (p Peer) download(b blob, offset int64, out io.Writer) error {
 }
 
 // cut has a part of a file made.
-func (p Peer) cut(of blob, part segment.Extent) (blob, error) {
+func (p Peer) cut(of shardfile.Blob, part segment.Extent) (shardfile.Blob, error) {
 	for {
-		reply, err := p(appendExtent(of.append([]byte{askCut}), part))
+		reply, err := p(shardfile.AppendExtent(of.Append([]byte{askCut}), part))
 		if err != nil {
-			return blob{}, err
+			return shardfile.Blob{}, err
 		}
 		if len(reply) > 0 {
 			r := wire.NewReader(reply)
-			b := readBlob(r)
+			b := shardfile.ReadBlob(r)
 			return b, asDamage(r.Done())
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -33,8 +34,8 @@ func (im *Import) Fetch(ctx context.Context, listing []byte, peer Peer) error {
 
 func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 	r := wire.NewReader(listing)
-	stateBlob := readBlob(r)
-	theirs := readHoldings(r)
+	stateBlob := shardfile.ReadBlob(r)
+	theirs := shardfile.ReadHoldings(r)
 	if err := r.Done(); err != nil {
 		return asDamage(err)
 	}
@@ -44,23 +45,23 @@ func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 	}
 	had := slices.Clone(im.files)
 	im.aim(&st)
-	if err := im.keepOutdated(had, theirs.files); err != nil {
+	if err := im.keepOutdated(had, theirs.Files); err != nil {
 		return err
 	}
-	if err := im.yieldToRemote(theirs.files); err != nil {
+	if err := im.yieldToRemote(theirs.Files); err != nil {
 		return err
 	}
 	// Only what came from elsewhere can repeat the samples of the peer's files.
-	foreign := slices.DeleteFunc(slices.Clone(im.files), func(f *file) bool {
-		return slices.ContainsFunc(theirs.files, func(h holding) bool { return h.same(f) })
+	foreign := slices.DeleteFunc(slices.Clone(im.files), func(f *shardfile.File) bool {
+		return slices.ContainsFunc(theirs.Files, func(h shardfile.Holding) bool { return h.Same(f) })
 	})
-	slices.SortStableFunc(theirs.files, func(a, b holding) int { return cmp.Compare(a.after, b.after) })
-	for _, h := range theirs.files {
-		im.fillThrough(h.after)
+	slices.SortStableFunc(theirs.Files, func(a, b shardfile.Holding) int { return cmp.Compare(a.After, b.After) })
+	for _, h := range theirs.Files {
+		im.fillThrough(h.After)
 		if want, ok := im.wanted(h); ok {
 			// If the order of the peer's files is in doubt, h may list a life that one of ours has outdated. Selections must see that.
-			if slices.ContainsFunc(theirs.files, func(o holding) bool { return o != h && o.sharesEntries(h.stretch) }) {
-				want.after = h.after
+			if slices.ContainsFunc(theirs.Files, func(o shardfile.Holding) bool { return o != h && o.SharesEntries(h.Stretch) }) {
+				want.After = h.After
 			}
 			if err := im.save(); err != nil {
 				return err
@@ -74,12 +75,12 @@ func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 	return im.save()
 }
 
-func (im *Import) fetchState(b blob, peer Peer) ([]byte, state, error) {
+func (im *Import) fetchState(b shardfile.Blob, peer Peer) ([]byte, state, error) {
 	var packed bytes.Buffer
 	if err := peer.download(b, 0, &packed); err != nil {
 		return nil, state{}, err
 	}
-	if wire.Checksum(packed.Bytes()) != b.checksum {
+	if wire.Checksum(packed.Bytes()) != b.Checksum {
 		return nil, state{}, fmt.Errorf("%w: the state fails its checksum", ErrCorrupt)
 	}
 	st, err := im.store.unpackState(packed.Bytes())
@@ -102,47 +103,47 @@ func (im *Import) aim(st *state) {
 		agreed = 0
 	}
 	whole := agreed
-	im.files = slices.DeleteFunc(im.files, func(f *file) bool {
-		if f.index > agreed {
-			whole = min(whole, f.after)
+	im.files = slices.DeleteFunc(im.files, func(f *shardfile.File) bool {
+		if f.Index > agreed {
+			whole = min(whole, f.After)
 		}
-		return f.index > agreed
+		return f.Index > agreed
 	})
 	for _, d := range st.deletions {
-		if d.index > agreed {
+		if d.Index > agreed {
 			im.miss(d)
 		}
 	}
-	im.deleted, im.deletions = max(st.deletions.last(), st.moves.DroppedAt), st.deletions
+	im.deleted, im.deletions = max(st.deletions.Last(), st.moves.DroppedAt), st.deletions
 	for i := range im.gaps {
-		im.gaps[i].index = min(im.gaps[i].index, agreed)
+		im.gaps[i].Index = min(im.gaps[i].Index, agreed)
 	}
 	// A series that has retired since may have ended at any time: a pair's newest samples can be withdrawn.
 	since := st.live.writes.All().Oldest(whole)
-	im.gaps = append(im.gaps, stretch{whole, goal.Index, segment.Extent{
-		Samples: segment.Range{MinT: since, MaxT: math.MaxInt64}, Retired: allTimes(),
+	im.gaps = append(im.gaps, shardfile.Stretch{whole, goal.Index, segment.Extent{
+		Samples: segment.Range{MinT: since, MaxT: math.MaxInt64}, Retired: segment.AllTimes(),
 	}})
 	im.through = goal
 	im.sure = goal
 }
 
 // miss gives up the files that a deletion may have changed on the peer. It may have moved the end of any life back too.
-func (im *Import) miss(d deletion) {
-	im.giveUp(func(f *file) bool { return d.touches(f.Extent()) })
+func (im *Import) miss(d shardfile.Deletion) {
+	im.giveUp(func(f *shardfile.File) bool { return d.Touches(f.Extent()) })
 	for i := range im.gaps {
-		im.gaps[i].Retired = allTimes()
+		im.gaps[i].Retired = segment.AllTimes()
 	}
 }
 
 // yieldToRemote gives up the files that could be told apart from a peer's only by reading the bucket. They stay on the
 // disk until that has been done.
-func (im *Import) yieldToRemote(theirs []holding) (err error) {
+func (im *Import) yieldToRemote(theirs []shardfile.Holding) (err error) {
 	had := len(im.gaps)
-	im.giveUp(func(f *file) bool {
-		mayRepeat := func(h holding) bool {
-			return h.remote && h.sharesEntries(f.holding().stretch) && !slices.ContainsFunc(im.files, h.same)
+	im.giveUp(func(f *shardfile.File) bool {
+		mayRepeat := func(h shardfile.Holding) bool {
+			return h.Remote && h.SharesEntries(f.Holding().Stretch) && !slices.ContainsFunc(im.files, h.Same)
 		}
-		isTheirs := slices.ContainsFunc(theirs, func(h holding) bool { return h.same(f) })
+		isTheirs := slices.ContainsFunc(theirs, func(h shardfile.Holding) bool { return h.Same(f) })
 		yields := !isTheirs && (f.Remote() || slices.ContainsFunc(theirs, mayRepeat))
 		if yields {
 			err = errors.Join(err, im.keep(f, im.through))
@@ -150,17 +151,17 @@ func (im *Import) yieldToRemote(theirs []holding) (err error) {
 		return yields
 	})
 	for i := had; i < len(im.gaps); i++ {
-		im.gaps[i].Retired = allTimes() // A stub's listings can be wider than a local file's.
+		im.gaps[i].Retired = segment.AllTimes() // A stub's listings can be wider than a local file's.
 	}
 	return err
 }
 
 // giveUp turns some files into gaps.
-func (im *Import) giveUp(unusable func(*file) bool) {
-	var kept []*file
+func (im *Import) giveUp(unusable func(*shardfile.File) bool) {
+	var kept []*shardfile.File
 	for _, f := range im.files {
 		if unusable(f) {
-			im.gaps = append(im.gaps, f.holding().stretch)
+			im.gaps = append(im.gaps, f.Holding().Stretch)
 		} else {
 			kept = append(kept, f)
 		}
@@ -171,28 +172,28 @@ func (im *Import) giveUp(unusable func(*file) bool) {
 // fillThrough notes that nothing is missing up to an index.
 func (im *Import) fillThrough(index uint64) {
 	for i := range im.gaps {
-		im.gaps[i].after = max(im.gaps[i].after, index)
+		im.gaps[i].After = max(im.gaps[i].After, index)
 	}
-	im.gaps = slices.DeleteFunc(im.gaps, func(g stretch) bool { return g.after >= g.index })
+	im.gaps = slices.DeleteFunc(im.gaps, func(g shardfile.Stretch) bool { return g.After >= g.Index })
 }
 
 // wanted returns a stretch that holds all that a peer's file has and is missing here, if anything is.
-func (im *Import) wanted(h holding) (want stretch, ok bool) {
-	if slices.ContainsFunc(im.files, h.same) {
+func (im *Import) wanted(h shardfile.Holding) (want shardfile.Stretch, ok bool) {
+	if slices.ContainsFunc(im.files, h.Same) {
 		return want, false
 	}
-	if h.remote {
-		return h.stretch, true
+	if h.Remote {
+		return h.Stretch, true
 	}
-	want = stretch{math.MaxUint64, 0, segment.Extent{Samples: segment.NoTimes(), Retired: segment.NoTimes()}}
+	want = shardfile.Stretch{math.MaxUint64, 0, segment.Extent{Samples: segment.NoTimes(), Retired: segment.NoTimes()}}
 	for _, g := range im.gaps {
-		if g.meets(h.stretch) {
-			want = want.hull(g)
+		if g.Meets(h.Stretch) {
+			want = want.Hull(g)
 			ok = true
 		}
 	}
-	want.after = max(want.after, h.after)
-	want.index = min(want.index, h.index)
+	want.After = max(want.After, h.After)
+	want.Index = min(want.Index, h.Index)
 	return want, ok
 }
 
@@ -202,8 +203,8 @@ func worthCutting(file, part segment.Range) bool {
 	return length(max(file.MinT, part.MinT), min(file.MaxT, part.MaxT)) < 0.9*length(file.MinT, file.MaxT)
 }
 
-func (im *Import) fetchFile(ctx context.Context, peer Peer, h holding, want stretch, foreign []*file) (err error) {
-	b := h.blob
+func (im *Import) fetchFile(ctx context.Context, peer Peer, h shardfile.Holding, want shardfile.Stretch, foreign []*shardfile.File) (err error) {
+	b := h.Blob
 	if worthCutting(h.Samples, want.Samples) {
 		if b, err = peer.cut(b, want.Extent); err != nil {
 			return err
@@ -213,16 +214,16 @@ func (im *Import) fetchFile(ctx context.Context, peer Peer, h holding, want stre
 	if err != nil {
 		return err
 	}
-	known := mayRepeat(foreign, stretch{h.after, h.index, seg.Extent()})
-	f := &file{Segment: seg, number: im.next, level: h.level, after: want.after, index: want.index}
+	known := shardfile.MayRepeat(foreign, shardfile.Stretch{h.After, h.Index, seg.Extent()})
+	f := &shardfile.File{Segment: seg, Number: im.next, Level: h.Level, After: want.After, Index: want.Index}
 	if len(known) == 0 {
 		im.unsynced = append(im.unsynced, f)
 	} else if path, f.Segment, err = im.store.spool(func(out io.Writer) error {
-		return seg.Extract(ctx, out, segment.Extent{Samples: allTimes(), Retired: want.Retired}, known)
+		return seg.Extract(ctx, out, segment.Extent{Samples: segment.AllTimes(), Retired: want.Retired}, known)
 	}); err != nil {
 		return err
 	}
-	if f.empty() {
+	if f.Empty() {
 		return os.Remove(path)
 	}
 	if err := os.Rename(path, im.path(f)); err != nil {
@@ -233,19 +234,9 @@ func (im *Import) fetchFile(ctx context.Context, peer Peer, h holding, want stre
 	return nil
 }
 
-// mayRepeat returns those of some files that can have any of a stretch's samples.
-func mayRepeat(files []*file, s stretch) (segments []*segment.Segment) {
-	for _, f := range files {
-		if f.holding().sharesEntries(s) && f.Overlaps(s.Samples.MinT, s.Samples.MaxT) {
-			segments = append(segments, f.Segment)
-		}
-	}
-	return segments
-}
-
 // download fetches a segment, or the rest of it, and checks every byte.
-func (im *Import) download(peer Peer, b blob) (string, *segment.Segment, error) {
-	name := fmt.Sprintf("%08x-%d%s", b.checksum, b.size, partSuffix)
+func (im *Import) download(peer Peer, b shardfile.Blob) (string, *segment.Segment, error) {
+	name := fmt.Sprintf("%08x-%d%s", b.Checksum, b.Size, partSuffix)
 	if err := im.removeParts(name); err != nil {
 		return "", nil, err
 	}
@@ -255,7 +246,7 @@ func (im *Import) download(peer Peer, b blob) (string, *segment.Segment, error) 
 	}
 	offset, err := out.Seek(0, io.SeekEnd)
 	if err == nil {
-		err = peer.download(b, offset, &syncingWriter{file: out})
+		err = peer.download(b, offset, &shardfile.SyncingWriter{File: out})
 	}
 	var seg *segment.Segment
 	if err = errors.Join(err, out.Close()); err == nil {
@@ -265,26 +256,6 @@ func (im *Import) download(peer Peer, b blob) (string, *segment.Segment, error) 
 		err = errors.Join(err, os.Remove(out.Name()))
 	}
 	return out.Name(), seg, err
-}
-
-// syncBytes is how much of a download may wait in the page cache. A gigabyte that was flushed at once would hold up the log's
-// fsyncs for seconds, and only after the copy had run at the speed of memory.
-const syncBytes = 2 * ChunkBytes
-
-// syncingWriter syncs its file after every syncBytes.
-type syncingWriter struct {
-	file     *os.File
-	unsynced int
-}
-
-func (w *syncingWriter) Write(chunk []byte) (int, error) {
-	n, err := w.file.Write(chunk)
-	w.unsynced += n
-	if err != nil || w.unsynced < syncBytes {
-		return n, err
-	}
-	w.unsynced = 0
-	return n, w.file.Sync()
 }
 
 // removeParts deletes the downloads, except for the named one.

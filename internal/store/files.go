@@ -9,15 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
-	"sync/atomic"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -26,51 +23,7 @@ const (
 	manifestMagic    = "TMCKP"
 	manifestVersion  = 3
 	untaggedManifest = 2 // of releases up to 0.3.0
-	segmentSuffix    = ".seg"
 )
-
-// file is one of a shard's segments. It never changes.
-type file struct {
-	*segment.Segment
-	number uint64 // in its name; 0 while it is only in memory
-	level  byte   // of compaction
-	// It holds nothing but what entries wrote whose indexes are above after, and up to index.
-	after, index uint64
-
-	strips  stripIndex
-	tenancy atomic.Uint32                 // see hasOnlyDefault
-	object  atomic.Pointer[Object]        // nil until a snapshot has hashed the file
-	catalog atomic.Pointer[Object]        // likewise, the duplicate of its catalog
-	slivers atomic.Pointer[[]segment.Key] // see sliversOf
-
-	// These are for a remote file.
-	source  *partSource
-	damage  atomic.Pointer[objectDamage]
-	lostAt  atomic.Uint64 // the log's index when Follow first found its object lost, or 0
-	wasRead atomic.Bool   // releaseKept has found its object sound
-}
-
-func (f *file) inMemory() bool { return f.number == 0 }
-
-func (f *file) empty() bool { return f.Samples == 0 && f.Retired.MinT > f.Retired.MaxT }
-
-func (f *file) name() string { return fmt.Sprintf("%08d%s", f.number, segmentSuffix) }
-
-// newest is the last time that the file has anything to say about.
-func (f *file) newest() int64 { return max(f.MaxT, f.Retired.MaxT) }
-
-func (f *file) wrap(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%s: %w", f.name(), err)
-}
-
-func segmentNumber(name string) (uint64, bool) {
-	digits, ok := strings.CutSuffix(name, segmentSuffix)
-	n, err := strconv.ParseUint(digits, 10, 64)
-	return n, ok && err == nil
-}
 
 // published is a checkpoint as the manifest has it.
 type published struct {
@@ -108,20 +61,20 @@ func (p *published) withState(dir string) (*published, error) {
 }
 
 // covered returns the files that belong to the checkpoint.
-func (p *published) covered(files []*file) []*file {
-	if i := slices.IndexFunc(files, func(f *file) bool { return f.index > p.position.Index }); i >= 0 {
+func (p *published) covered(files []*shardfile.File) []*shardfile.File {
+	if i := slices.IndexFunc(files, func(f *shardfile.File) bool { return f.Index > p.position.Index }); i >= 0 {
 		return files[:i:i]
 	}
 	return files
 }
 
 // publish makes p the checkpoint in the shard's directory. The files must be there and synced. The caller holds disk.
-func (sh *Shard) publish(p *published, files []*file) error {
+func (sh *Shard) publish(p *published, files []*shardfile.File) error {
 	p, err := p.withState(sh.dir)
 	if err == nil {
-		h := holdingsOf(p.position, p.covered(files))
-		h.deleted = sh.LastRemoval()
-		err = h.save(sh.dir)
+		h := shardfile.HoldingsOf(p.position, p.covered(files))
+		h.Deleted = sh.LastRemoval()
+		err = h.Save(sh.dir)
 	}
 	if err == nil {
 		err = wire.SyncDir(sh.dir)
@@ -153,7 +106,7 @@ func (sh *Shard) restore() error {
 		return err
 	}
 	sh.published.state = nil
-	loadHoldings(sh.dir).place(sh.files, sh.published.position.Index)
+	shardfile.LoadHoldings(sh.dir).Place(sh.files, sh.published.position.Index)
 	sh.hasKept.Store(len(keptIn(sh.dir)) > 0)
 	return sh.removeStrays()
 }
@@ -177,15 +130,15 @@ func asDamage(err error) error {
 
 func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 	for _, listed := range m.files {
-		f := &file{number: listed.number, level: listed.level, after: listed.after, index: listed.index}
-		if f.Segment, err = sh.store.openSegment(filepath.Join(dir, f.name())); err != nil {
+		f := &shardfile.File{Number: listed.number, Level: listed.level, After: listed.after, Index: listed.index}
+		if f.Segment, err = sh.store.openSegment(filepath.Join(dir, f.Name())); err != nil {
 			return err
 		}
-		if f.Checksum != listed.checksum || f.inMemory() {
-			return f.wrap(fmt.Errorf("%w: not the file that the checkpoint names", ErrCorrupt))
+		if f.Checksum != listed.checksum || f.InMemory() {
+			return f.Wrap(fmt.Errorf("%w: not the file that the checkpoint names", ErrCorrupt))
 		}
-		sh.setFiles(append(sh.files, f))
-		sh.nextFile = max(sh.nextFile, f.number+1)
+		sh.files = append(sh.files, f)
+		sh.nextFile = max(sh.nextFile, f.Number+1)
 	}
 	packed := m.state
 	if len(packed) == 0 {
@@ -212,8 +165,8 @@ func (s *Store) unpackState(packed []byte) (state, error) {
 func (sh *Shard) removeStrays() error {
 	entries, err := os.ReadDir(sh.dir)
 	for _, e := range entries {
-		number, ok := segmentNumber(e.Name())
-		if ok && !slices.ContainsFunc(sh.files, func(f *file) bool { return f.number == number }) {
+		number, ok := shardfile.NumberOf(e.Name())
+		if ok && !slices.ContainsFunc(sh.files, func(f *shardfile.File) bool { return f.Number == number }) {
 			err = errors.Join(err, os.Remove(filepath.Join(sh.dir, e.Name())))
 		}
 	}
@@ -253,12 +206,12 @@ func (sh *Shard) makeDir() error {
 }
 
 // adopt numbers f, and moves it from path into the shard's directory. The caller holds disk.
-func (sh *Shard) adopt(path string, f *file) error {
-	f.number = sh.nextFile
+func (sh *Shard) adopt(path string, f *shardfile.File) error {
+	f.Number = sh.nextFile
 	sh.nextFile++
 	err := sh.makeDir()
 	if err == nil {
-		err = os.Rename(path, filepath.Join(sh.dir, f.name()))
+		err = os.Rename(path, filepath.Join(sh.dir, f.Name()))
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(path))
@@ -267,30 +220,21 @@ func (sh *Shard) adopt(path string, f *file) error {
 }
 
 // view returns the files and the published checkpoint.
-func (sh *Shard) view() ([]*file, published, error) {
+func (sh *Shard) view() ([]*shardfile.File, published, error) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	return sh.files, sh.published, sh.err
 }
 
 // install changes the files and the published checkpoint. The caller holds disk.
-func (sh *Shard) install(files []*file, p published) {
+func (sh *Shard) install(files []*shardfile.File, p published) {
 	sh.attachSources(files)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	sh.setFiles(files)
+	sh.files = files
 	sh.published = p
 	sh.published.state = nil
-	forgetOlderIndexes(files)
-}
-
-// setFiles is the only way to change the files. The caller holds mu.
-func (sh *Shard) setFiles(files []*file) {
-	sh.files = files
-	sh.pairFiles = make([]pairs.File, len(files))
-	for i, f := range files {
-		sh.pairFiles[i] = pairs.File{Segment: f.Segment, Wrap: f.wrap}
-	}
+	shardfile.ForgetOlderIndexes(files)
 }
 
 func nothingPublished() published { return published{floor: math.MinInt64, horizon: noHorizon()} }

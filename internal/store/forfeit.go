@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // Forfeit deletes a shard's files that are below a floor which its log has not reached, and reports whether there were any.
@@ -14,11 +15,11 @@ import (
 // from before that floor would not be applied to it as they were to its peers.
 func (s *Store) Forfeit(id cluster.ShardID, floor int64) (some bool, err error) {
 	for _, dir := range []string{s.shardDir(id), s.importDir(id)} {
-		for _, h := range loadHoldings(dir).files {
-			if h.newest() >= floor {
+		for _, h := range shardfile.LoadHoldings(dir).Files {
+			if h.Newest() >= floor {
 				continue
 			}
-			if failed := os.Remove(filepath.Join(dir, (&file{number: h.number}).name())); !errors.Is(failed, fs.ErrNotExist) {
+			if failed := os.Remove(filepath.Join(dir, (&shardfile.File{Number: h.Number}).Name())); !errors.Is(failed, fs.ErrNotExist) {
 				some, err = some || failed == nil, errors.Join(err, failed)
 			}
 		}

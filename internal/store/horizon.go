@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // Replicas give up their local samples at different moments, and Apply must have the same result on all. So the log sets a
@@ -24,7 +25,9 @@ import (
 // noHorizon is before every time that a sample may have.
 func noHorizon() batch.Horizon { return batch.Horizon{Time: noSamples + 1} }
 
-func covers(h batch.Horizon, s stretch) bool { return s.index <= h.Index && s.newest() < h.Time }
+func covers(h batch.Horizon, s shardfile.Stretch) bool {
+	return s.Index <= h.Index && s.Newest() < h.Time
+}
 
 // DueHorizon returns the horizon that the primary should log, if files have become older than the local retention.
 // A horizon never goes back, so it goes by the map's clock, which no machine can move ahead.
@@ -37,8 +40,8 @@ func (sh *Shard) DueHorizon(m *cluster.Map) (h batch.Horizon, due bool) {
 	defer sh.mu.RUnlock()
 	h = sh.horizon
 	for _, f := range sh.published.covered(sh.files) {
-		if f.newest() < m.Clock-keep.Milliseconds() {
-			h = h.Max(batch.Horizon{Time: f.newest() + 1, Index: f.index})
+		if f.Newest() < m.Clock-keep.Milliseconds() {
+			h = h.Max(batch.Horizon{Time: f.Newest() + 1, Index: f.Index})
 		}
 	}
 	return h, h != sh.horizon
@@ -113,7 +116,7 @@ func (sh *Shard) Evidence(entry []byte) (_ []byte, complete bool) {
 // loadSoon is an evidence.Loader.
 func (sh *Shard) loadSoon(key segment.Key, in segment.Range, dst *Samples) bool {
 	files, _, _ := sh.view()
-	return fetchSoon(files, key, in) && (dst == nil || sh.Load(Series{ID: ID{key, asStored}}, in.MinT, in.MaxT, dst) == nil)
+	return shardfile.FetchSoon(files, key, in) && (dst == nil || sh.Load(Series{ID: ID{key, asStored}}, in.MinT, in.MaxT, dst) == nil)
 }
 
 // decodeSamples decodes an entry or, of a move's Load, the entry inside it.
@@ -182,18 +185,6 @@ func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before i
 		}
 	}
 	return sh.history.Last, before, old
-}
-
-// fetchSoon is partSource.fetchSoon for all of some files.
-func fetchSoon(files []*file, key segment.Key, in segment.Range) bool {
-	allReady := true
-	for _, f := range files {
-		if f.Remote() {
-			ready, err := f.source.fetchSoon(key, in)
-			allReady = allReady && ready && err == nil
-		}
-	}
-	return allReady
 }
 
 // raiseHorizon needs mu, unless nobody else has the shard yet.

@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -29,14 +30,14 @@ type Import struct {
 	id    cluster.ShardID
 	dir   string
 
-	files []*file
-	gaps  []stretch
+	files []*shardfile.File
+	gaps  []shardfile.Stretch
 	// The files and gaps account for the log through this position. It has committed if it is sure.
 	through, sure cluster.Position
-	deleted       uint64    // no deletion after this index has been applied to the files
-	unsynced      []*file   // or not known to be
-	next          uint64    // numbers the files
-	deletions     deletions // of state
+	deleted       uint64              // no deletion after this index has been applied to the files
+	unsynced      []*shardfile.File   // or not known to be
+	next          uint64              // numbers the files
+	deletions     shardfile.Deletions // of state
 	state         *published
 }
 
@@ -88,9 +89,9 @@ func (im *Import) begin(suspect bool) error {
 	im.store.mu.Lock()
 	sh := im.store.open[im.id]
 	im.store.mu.Unlock()
-	own := loadHoldings(im.store.shardDir(im.id))
-	if earlier := loadHoldings(im.dir); earlier.through.Index > 0 && earlier.through.Index >= own.through.Index {
-		im.through, im.sure = earlier.through, earlier.through
+	own := shardfile.LoadHoldings(im.store.shardDir(im.id))
+	if earlier := shardfile.LoadHoldings(im.dir); earlier.Through.Index > 0 && earlier.Through.Index >= own.Through.Index {
+		im.through, im.sure = earlier.Through, earlier.Through
 		err := im.take(earlier, true)
 		im.unsynced = slices.Clone(im.files)
 		return err
@@ -107,43 +108,43 @@ func (im *Import) begin(suspect bool) error {
 
 // link gives the shard's files second names in the import's folder, where compaction cannot take them away. A shard that
 // is open has more to offer than its folder lists.
-func (im *Import) link(sh *Shard, listed holdings) (holdings, error) {
-	im.through, im.sure = listed.through, listed.through
+func (im *Import) link(sh *Shard, listed shardfile.Holdings) (shardfile.Holdings, error) {
+	im.through, im.sure = listed.Through, listed.Through
 	if sh != nil {
 		cp, failed := sh.Checkpoint()
 		sh.disk.Lock()
 		defer sh.disk.Unlock()
 		if files, p, err := sh.view(); err == nil && failed == nil && !sh.Deleting() {
-			listed, im.sure = holdingsOf(cp.Position, cp.next.covered(files)), p.position
+			listed, im.sure = shardfile.HoldingsOf(cp.Position, cp.next.covered(files)), p.position
 		} else {
-			listed = holdingsOf(p.position, sh.publishedFiles(&p, files))
+			listed = shardfile.HoldingsOf(p.position, sh.publishedFiles(&p, files))
 			im.sure = p.position
 		}
-		im.through, listed.deleted = listed.through, min(sh.LastRemoval(), listed.through.Index)
+		im.through, listed.Deleted = listed.Through, min(sh.LastRemoval(), listed.Through.Index)
 	}
-	for _, h := range listed.files {
-		name := (&file{number: h.number}).name()
+	for _, h := range listed.Files {
+		name := (&shardfile.File{Number: h.Number}).Name()
 		if err := os.Link(filepath.Join(im.store.shardDir(im.id), name), filepath.Join(im.dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return holdings{}, err
+			return shardfile.Holdings{}, err
 		}
 	}
 	return listed, nil
 }
 
 // take opens the listed files in the import's folder. Each that is missing or damaged leaves a gap.
-func (im *Import) take(listed holdings, verify bool) error {
-	im.gaps = listed.gaps
-	im.deleted = listed.deleted
-	for _, h := range listed.files {
-		f := &file{number: h.number, level: h.level, after: h.after, index: h.index}
-		im.next = max(im.next, h.number+1)
+func (im *Import) take(listed shardfile.Holdings, verify bool) error {
+	im.gaps = listed.Gaps
+	im.deleted = listed.Deleted
+	for _, h := range listed.Files {
+		f := &shardfile.File{Number: h.Number, Level: h.Level, After: h.After, Index: h.Index}
+		im.next = max(im.next, h.Number+1)
 		var err error
-		f.Segment, err = im.openBlob(im.path(f), h.blob, verify)
+		f.Segment, err = im.openBlob(im.path(f), h.Blob, verify)
 		switch {
 		case err == nil:
 			im.files = append(im.files, f)
 		case errors.Is(asDamage(err), ErrCorrupt):
-			im.gaps = append(im.gaps, h.stretch)
+			im.gaps = append(im.gaps, h.Stretch)
 		default:
 			return err
 		}
@@ -151,11 +152,11 @@ func (im *Import) take(listed holdings, verify bool) error {
 	return nil
 }
 
-func (im *Import) path(f *file) string { return filepath.Join(im.dir, f.name()) }
+func (im *Import) path(f *shardfile.File) string { return filepath.Join(im.dir, f.Name()) }
 
-func (im *Import) openBlob(path string, want blob, verify bool) (*segment.Segment, error) {
+func (im *Import) openBlob(path string, want shardfile.Blob, verify bool) (*segment.Segment, error) {
 	seg, err := im.store.openSegment(path)
-	if err == nil && (blob{seg.Size(), seg.Checksum}) != want {
+	if err == nil && (shardfile.Blob{seg.Size(), seg.Checksum}) != want {
 		err = fmt.Errorf("%w: %s is not the file that was listed", ErrCorrupt, path)
 	}
 	if err == nil && verify {
@@ -165,10 +166,10 @@ func (im *Import) openBlob(path string, want blob, verify bool) (*segment.Segmen
 }
 
 func (im *Import) save() error {
-	h := holdingsOf(im.through, im.files)
-	h.gaps = im.gaps
-	h.deleted = im.deleted
-	return h.save(im.dir)
+	h := shardfile.HoldingsOf(im.through, im.files)
+	h.Gaps = im.gaps
+	h.Deleted = im.deleted
+	return h.Save(im.dir)
 }
 
 // Commit makes what Fetch has completed the shard's checkpoint, and opens it. A crash leaves the old checkpoint or the new.
@@ -178,7 +179,7 @@ func (im *Import) Commit() (*Shard, error) {
 	if im.state == nil {
 		return nil, staged.wrap(errors.New("the import is not complete"))
 	}
-	sortFiles(im.files)
+	shardfile.Sort(im.files)
 	_, err := os.Stat(staged.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = im.moveWhole(staged.dir)
@@ -236,15 +237,15 @@ func (im *Import) moveIn(staged *Shard) error {
 		return err
 	}
 	for _, e := range entries {
-		if number, ok := segmentNumber(e.Name()); ok {
+		if number, ok := shardfile.NumberOf(e.Name()); ok {
 			staged.nextFile = max(staged.nextFile, number+1)
 		}
 	}
 	for _, f := range im.files {
 		from := im.path(f)
-		f.number = staged.nextFile
+		f.Number = staged.nextFile
 		staged.nextFile = staged.nextFile + 1
-		if err := os.Link(from, filepath.Join(staged.dir, f.name())); err != nil {
+		if err := os.Link(from, filepath.Join(staged.dir, f.Name())); err != nil {
 			return err
 		}
 	}

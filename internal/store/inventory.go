@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -14,8 +16,8 @@ type Inventory struct {
 	Position cluster.Position
 	Floor    int64
 
-	state          Object // of size 0 for the empty log
-	stateDuplicate Object // or zero
+	state          objects.Object // of size 0 for the empty log
+	stateDuplicate objects.Object // or zero
 	files          []savedFile
 	removals
 }
@@ -29,21 +31,21 @@ type removals struct {
 
 // savedFile is a segment in an Inventory. Its number means nothing.
 type savedFile struct {
-	holding
-	object        Object
-	samplesObject Object // if it is remote
+	shardfile.Holding
+	object        objects.Object
+	samplesObject objects.Object // if it is remote
 	samples       int64
 	// inherited says that an earlier inventory had the file, and the replica that made this one did not. Other files may
 	// repeat its samples.
 	inherited   bool
-	catalog     Object // a duplicate of the file's, or zero
-	onlyCatalog bool   // Salvage has given up the samples
+	catalog     objects.Object // a duplicate of the file's, or zero
+	onlyCatalog bool           // Salvage has given up the samples
 }
 
 // Objects returns all that the inventory names, each once. The Duplicates come first.
-func (inv *Inventory) Objects() (all []Object) {
-	seen := map[Object]bool{}
-	add := func(o Object) {
+func (inv *Inventory) Objects() (all []objects.Object) {
+	seen := map[objects.Object]bool{}
+	add := func(o objects.Object) {
 		if o.Size > 0 && !seen[o] {
 			seen[o] = true
 			all = append(all, o)
@@ -61,18 +63,18 @@ func (inv *Inventory) Objects() (all []Object) {
 }
 
 // Remote returns those of Objects that hold the samples of remote files.
-func (inv *Inventory) Remote() (objects []Object) {
+func (inv *Inventory) Remote() (all []objects.Object) {
 	for _, f := range inv.files {
-		if f.remote {
-			objects = append(objects, f.samplesObject)
+		if f.Remote {
+			all = append(all, f.samplesObject)
 		}
 	}
-	return objects
+	return all
 }
 
 // names reports whether a file is remote, and its samples are one of the inventory's objects.
-func (inv *Inventory) names(f *file) bool {
-	object := f.samplesObject()
+func (inv *Inventory) names(f *shardfile.File) bool {
+	object := f.SamplesObject()
 	return f.Remote() && slices.ContainsFunc(inv.files, func(saved savedFile) bool { return saved.samplesObject == object })
 }
 
@@ -80,15 +82,15 @@ func (inv *Inventory) names(f *file) bool {
 func (inv *Inventory) remoteThrough() uint64 {
 	through := inv.Position.Index
 	for _, f := range inv.files {
-		if !f.remote {
-			through = min(through, f.after)
+		if !f.Remote {
+			through = min(through, f.After)
 		}
 	}
 	return through
 }
 
 // Without returns the inventory less the file that needs an object. It returns false if no file does.
-func (inv *Inventory) Without(o Object) (*Inventory, bool) {
+func (inv *Inventory) Without(o objects.Object) (*Inventory, bool) {
 	rest := *inv
 	rest.files = slices.DeleteFunc(slices.Clone(inv.files), func(f savedFile) bool { return f.object == o || f.samplesObject == o })
 	return &rest, len(rest.files) < len(inv.files)
@@ -130,7 +132,7 @@ const (
 func (inv *Inventory) Append(dst []byte) []byte {
 	dst = inventoryPosition.Append(dst, inv.Position.Append)
 	dst = inventoryFloor.AppendInt(dst, inv.Floor)
-	dst = inventoryState.Append(dst, inv.state.append)
+	dst = inventoryState.Append(dst, inv.state.Append)
 	for _, f := range inv.files {
 		dst = inventoryFile.Append(dst, f.append)
 	}
@@ -138,22 +140,22 @@ func (inv *Inventory) Append(dst []byte) []byte {
 	dst = inventoryDropped.AppendUint(dst, inv.dropped)
 	dst = inventoryPurged.AppendBool(dst, inv.purged)
 	if inv.stateDuplicate.Size > 0 {
-		dst = inventoryStateDuplicate.Append(dst, inv.stateDuplicate.append)
+		dst = inventoryStateDuplicate.Append(dst, inv.stateDuplicate.Append)
 	}
 	return dst
 }
 
 func (f savedFile) append(dst []byte) []byte {
-	dst = f.object.append(dst)
-	dst = f.stretch.append(dst)
-	dst = binary.AppendUvarint(dst, uint64(f.checksum))
+	dst = f.object.Append(dst)
+	dst = f.Stretch.Append(dst)
+	dst = binary.AppendUvarint(dst, uint64(f.Checksum))
 	dst = binary.AppendUvarint(dst, uint64(f.samples))
-	dst = wire.AppendBool(append(dst, f.level), f.inherited)
-	if f.remote {
-		dst = savedSamples.Append(dst, f.samplesObject.append)
+	dst = wire.AppendBool(append(dst, f.Level), f.inherited)
+	if f.Remote {
+		dst = savedSamples.Append(dst, f.samplesObject.Append)
 	}
 	if f.catalog.Size > 0 {
-		dst = savedCatalog.Append(dst, f.catalog.append)
+		dst = savedCatalog.Append(dst, f.catalog.Append)
 	}
 	return dst
 }
@@ -169,9 +171,9 @@ func DecodeInventory(data []byte) (*Inventory, error) {
 		case inventoryFloor:
 			inv.Floor = r.Varint()
 		case inventoryState:
-			inv.state = readObject(r)
+			inv.state = objects.Read(r)
 		case inventoryStateDuplicate:
-			inv.stateDuplicate = readObject(r)
+			inv.stateDuplicate = objects.Read(r)
 		case inventoryFile:
 			inv.files = append(inv.files, readSavedFile(r))
 		case inventoryDeleted:
@@ -188,19 +190,19 @@ func DecodeInventory(data []byte) (*Inventory, error) {
 }
 
 func readSavedFile(r *wire.Reader) (f savedFile) {
-	f.object = readObject(r)
-	f.stretch = readStretch(r)
-	f.blob = blob{f.object.Size, uint32(r.Uvarint())}
+	f.object = objects.Read(r)
+	f.Stretch = shardfile.ReadStretch(r)
+	f.Blob = shardfile.Blob{f.object.Size, uint32(r.Uvarint())}
 	f.samples = int64(r.Uvarint())
-	f.level = r.Byte()
+	f.Level = r.Byte()
 	f.inherited = r.Bool()
 	for field := range r.Fields() {
 		switch field {
 		case savedSamples:
-			f.remote = true
-			f.samplesObject = readObject(r)
+			f.Remote = true
+			f.samplesObject = objects.Read(r)
 		case savedCatalog:
-			f.catalog = readObject(r)
+			f.catalog = objects.Read(r)
 		default:
 			r.Skip(field)
 		}

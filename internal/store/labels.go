@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // Listing gathers label names, or the values of one label, from shard after shard. Shards repeat each other, and what
@@ -179,7 +180,7 @@ func (sh *Shard) listLive(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
 }
 
 // addCatalogs adds the labels of the retired series that match and overlap a range.
-func (l *Listing) addCatalogs(files []*file, ms []*labels.Matcher, in segment.Range) error {
+func (l *Listing) addCatalogs(files []*shardfile.File, ms []*labels.Matcher, in segment.Range) error {
 	label := l.key.Label
 	if l.key.Names {
 		label = segment.LabelNames
@@ -201,9 +202,9 @@ func (l *Listing) addCatalogs(files []*file, ms []*labels.Matcher, in segment.Ra
 		if err := l.pause(); err != nil {
 			return err
 		}
-		complete, err := f.valuesOfTenant(label, ms, in, func(text string) { l.put(l.found, text) })
+		complete, err := valuesOfTenant(f, label, ms, in, func(text string) { l.put(l.found, text) })
 		if err != nil {
-			return f.wrap(err)
+			return f.Wrap(err)
 		}
 		if complete && listed.digest != (segment.Digest{}) {
 			if l.catalogs == nil {

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/evidence"
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 const (
@@ -95,7 +96,7 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 	w.reach = min(max(4*w.reach, minReach), maxReach)
 	files, err := sh.readMemory(s, w.mint, w.maxt, &w.Samples)
 	if err == nil && w.maxt >= s.oldest {
-		err = loadLocalFiles(files, s.key, w.mint, w.maxt, &w.Samples)
+		err = shardfile.LoadLocal(files, s.key, w.mint, w.maxt, &w.Samples)
 	}
 	ws.loaded = ws.loaded + len(w.T)
 	ws.total = ws.total + len(w.T)

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func (sh *Shard) Sources(lset labels.Labels, mint, maxt int64, dst *Samples) err
 
 // loadRecord reads the floats of a key that is no series'. The caller does not hold mu.
 func (sh *Shard) loadRecord(key segment.Key, in segment.Range, dst *Samples) (err error) {
-	var files []*file
+	var files []*shardfile.File
 	dst.Reset()
 	sh.reading(func() {
 		files = sh.files
@@ -42,7 +43,7 @@ func (sh *Shard) loadRecord(key segment.Key, in segment.Range, dst *Samples) (er
 		err = errors.Join(sh.frozen[key].Load(in.MinT, in.MaxT, dst), sh.extras[key].Load(in.MinT, in.MaxT, dst))
 	})
 	if err == nil {
-		err = loadFiles(files, key, in.MinT, in.MaxT, dst)
+		err = shardfile.Load(files, key, in.MinT, in.MaxT, dst)
 	}
 	return sh.wrap(err)
 }
@@ -108,7 +109,7 @@ func decodeUntaggedState(data []byte) (st state, err error) {
 		form = wholeSets
 	}
 	st.loaded = st.live.read(r, form)
-	st.deletions = readDeletions(r)
+	st.deletions = shardfile.ReadDeletions(r)
 	st.readLegacy(r)
 	return st, r.Done()
 }
@@ -135,7 +136,7 @@ func (v *entryView) Read(slot uint32, mint, maxt int64, dst *Samples) bool {
 	mint = max(mint, sh.floor) // below the floor, copies differ in what they still have
 	files, err := sh.readMemory(s, mint, maxt, dst)
 	if err == nil {
-		err = loadFiles(files, s.key, mint, maxt, dst)
+		err = shardfile.Load(files, s.key, mint, maxt, dst)
 	}
 	v.Fail(err)
 	return err == nil
@@ -145,7 +146,7 @@ func (v *entryView) ReadRecord(key segment.Key, mint, maxt int64, dst *Samples) 
 	sh := v.sh
 	dst.Reset()
 	mint = max(mint, sh.localFrom())
-	err := cmp.Or(sh.frozen[key].Load(mint, maxt, dst), sh.extras[key].Load(mint, maxt, dst), loadFiles(sh.files, key, mint, maxt, dst))
+	err := cmp.Or(sh.frozen[key].Load(mint, maxt, dst), sh.extras[key].Load(mint, maxt, dst), shardfile.Load(sh.files, key, mint, maxt, dst))
 	v.Fail(err)
 	return err == nil
 }
@@ -214,7 +215,7 @@ func (v *entryView) Tighten(slot uint32) {
 		span.MaxT = near.T[n-1]
 	}
 	for i := 0; i < len(sh.files) && err == nil; i++ {
-		err = sh.files[i].wrap(sh.files[i].Span(s.key, &span))
+		err = sh.files[i].Wrap(sh.files[i].Span(s.key, &span))
 	}
 	if err != nil {
 		sh.err = err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -34,19 +35,19 @@ const (
 )
 
 // manifest returns the payload of the checkpoint file.
-func (p *published) manifest(files []*file) (dst []byte) {
+func (p *published) manifest(files []*shardfile.File) (dst []byte) {
 	for _, f := range p.covered(files) {
-		dst = manifestFile.Append(dst, f.appendListing)
+		dst = manifestFile.Append(dst, func(dst []byte) []byte { return appendListing(dst, f) })
 	}
 	return manifestState.AppendBytes(dst, p.state)
 }
 
-func (f *file) appendListing(dst []byte) []byte {
-	dst = fileNumber.AppendUint(dst, f.number)
-	dst = fileLevel.AppendUint(dst, uint64(f.level))
+func appendListing(dst []byte, f *shardfile.File) []byte {
+	dst = fileNumber.AppendUint(dst, f.Number)
+	dst = fileLevel.AppendUint(dst, uint64(f.Level))
 	dst = fileChecksum.AppendUint(dst, uint64(f.Checksum))
 	if f.Remote() {
-		dst = fileIndex.AppendUint(fileAfter.AppendUint(dst, f.after), f.index)
+		dst = fileIndex.AppendUint(fileAfter.AppendUint(dst, f.After), f.Index)
 	}
 	return dst
 }

@@ -119,7 +119,7 @@ type shardForMoves struct{ slotView }
 func (v shardForMoves) Last() cluster.Position         { return v.sh.history.Last }
 func (v shardForMoves) Holds(at cluster.Position) bool { return v.sh.history.Holds(at) }
 func (v shardForMoves) Floor() int64                   { return v.sh.floor }
-func (v shardForMoves) LastDeletion() uint64           { return max(v.sh.fence, v.sh.deletions.lastSeen()) }
+func (v shardForMoves) LastDeletion() uint64           { return max(v.sh.fence, v.sh.deletions.LastSeen()) }
 func (v shardForMoves) OldestSince(index uint64) int64 { return v.sh.live.writes.All().Oldest(index) }
 func (v shardForMoves) LiveOf(metric string) int       { return len(v.slotsOf(metric)) }
 

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/turn"
 )
 
@@ -113,7 +114,7 @@ type shardForPairs struct {
 }
 
 func (v *shardForPairs) InMemory(key segment.Key) bool { return v.sh.inMemory(key) != nil }
-func (v *shardForPairs) Files() []pairs.File           { return v.sh.pairFiles }
+func (v *shardForPairs) Files() []*shardfile.File      { return v.sh.files }
 func (v *shardForPairs) Generation() uint64            { return v.sh.generation }
 func (v *shardForPairs) Fail(err error)                { v.sh.err = cmp.Or(v.sh.err, err) }
 func (v *shardForPairs) Err() error                    { return v.sh.err }
@@ -139,7 +140,7 @@ func (v *shardForPairs) SelectLimbo(ms []*labels.Matcher, in segment.Range) (fou
 }
 
 func (v *shardForPairs) Load(key segment.Key, in segment.Range, dst *Samples) (err error) {
-	var files []*file
+	var files []*shardfile.File
 	v.sh.reading(func() {
 		in.MinT = max(in.MinT, v.sh.floor)
 		files, err = v.readMemory(key, in, dst)
@@ -147,23 +148,23 @@ func (v *shardForPairs) Load(key segment.Key, in segment.Range, dst *Samples) (e
 	if err != nil {
 		return err
 	}
-	return loadFiles(files, key, in.MinT, in.MaxT, dst)
+	return shardfile.Load(files, key, in.MinT, in.MaxT, dst)
 }
 
 func (v *shardForPairs) LoadLocked(key segment.Key, in segment.Range, dst *Samples) error {
 	in.MinT = max(in.MinT, v.sh.floor)
 	files, err := v.readMemory(key, in, dst)
 	if err == nil && in.MinT < v.sh.horizon.Time {
-		err = requireLocal(files, key, in)
+		err = shardfile.RequireLocal(files, key, in)
 	}
 	if err != nil {
 		return err
 	}
-	return loadFiles(files, key, in.MinT, in.MaxT, dst)
+	return shardfile.Load(files, key, in.MinT, in.MaxT, dst)
 }
 
 // readMemory is Shard.readMemory for any key.
-func (v *shardForPairs) readMemory(key segment.Key, in segment.Range, dst *Samples) ([]*file, error) {
+func (v *shardForPairs) readMemory(key segment.Key, in segment.Range, dst *Samples) ([]*shardfile.File, error) {
 	if s := v.sh.inMemory(key); s != nil {
 		return v.sh.readMemory(s, max(in.MinT, s.oldest), in.MaxT, dst)
 	}

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // This file takes a metric that has moved away out of the files. moves/remains.go has the stages before that.
@@ -68,7 +69,7 @@ func (sh *Shard) purgeFiles(metric string) (done bool, _ error) {
 	// A Begin that found anything would be waiting for compacting, so these are all from before the published checkpoint.
 	done = true
 	for _, f := range touched {
-		left, err := f.sizeWithout(metric)
+		left, err := f.SizeWithout(metric)
 		if err != nil {
 			return false, err
 		}
@@ -89,49 +90,30 @@ func (sh *Shard) purgeFiles(metric string) (done bool, _ error) {
 	return done, nil
 }
 
-// bytesOf estimates what a metric takes in a file, or in its object if it is remote.
-func (f *file) bytesOf(metric string) (int64, error) {
-	size := f.Size()
-	if f.Remote() {
-		size = f.samplesObject().Size
-	}
-	share, err := f.ShareOf(segment.MetricHash(metric), size)
-	return int64(share * float64(f.wholeSize())), f.wrap(err)
-}
-
-// sizeWithout estimates what a file takes on the disk after a purge.
-func (f *file) sizeWithout(metric string) (int64, error) {
-	if f.Remote() {
-		return f.Size(), nil
-	}
-	freed, err := f.bytesOf(metric)
-	return f.Size() - freed, err
-}
-
-func (sh *Shard) purgeFile(f *file, r *segment.Removal) error {
+func (sh *Shard) purgeFile(f *shardfile.File, r *segment.Removal) error {
 	nothingLeft := func(segment.Entry) (segment.Range, error) { return segment.NoTimes(), nil }
 	path, seg, err := sh.store.spool(func(out io.Writer) error { return f.Without(sh.ctx, out, r, nothingLeft) })
 	if err != nil && sh.ctx.Err() != nil {
 		return ErrClosed
 	}
 	if err != nil {
-		return f.wrap(err)
+		return f.Wrap(err)
 	}
-	rest := &file{Segment: seg, level: f.level, after: f.after, index: f.index}
-	if rest.empty() {
-		return errors.Join(os.Remove(path), sh.replace([]*file{f}))
+	rest := &shardfile.File{Segment: seg, Level: f.Level, After: f.After, Index: f.Index}
+	if rest.Empty() {
+		return errors.Join(os.Remove(path), sh.replace([]*shardfile.File{f}))
 	}
-	return sh.replace([]*file{f}, spooledFile{path, rest})
+	return sh.replace([]*shardfile.File{f}, shardfile.Spooled{path, rest})
 }
 
 // remainsOf finds all that a released metric without live series has in the shard, and the files that have any of it.
 // It goes by keys, since a copy from a peer may have samples that no catalog lists any more. A key has only a hash of the name,
 // so it leaves out the series of other metrics that have the same.
-func (sh *Shard) remainsOf(metric string) (r *segment.Removal, touched []*file, err error) {
+func (sh *Shard) remainsOf(metric string) (r *segment.Removal, touched []*shardfile.File, err error) {
 	hash := segment.MetricHash(metric)
 	hashes := []uint32{hash, ^hash} // The records of package legacy have inverted keys.
 	foreign := map[segment.Key]bool{}
-	r = &segment.Removal{Range: allTimes()}
+	r = &segment.Removal{Range: segment.AllTimes()}
 	classify := func(k segment.Key, name string) {
 		if name == metric {
 			r.Keys = append(r.Keys, k)
@@ -141,7 +123,7 @@ func (sh *Shard) remainsOf(metric string) (r *segment.Removal, touched []*file, 
 			foreign[withoutVariant(own)] = true
 		}
 	}
-	var files []*file
+	var files []*shardfile.File
 	sh.reading(func() {
 		files = sh.files
 		sh.eachInMemory(hashes, classify)
@@ -155,7 +137,7 @@ func (sh *Shard) remainsOf(metric string) (r *segment.Removal, touched []*file, 
 				err = f.ListedUnder(h, classify)
 			}
 			if err != nil {
-				return nil, nil, f.wrap(err)
+				return nil, nil, f.Wrap(err)
 			}
 		}
 		listed[i] = len(r.Keys) > had
@@ -208,7 +190,7 @@ func (sh *Shard) applyClearing(pos cluster.Position, step *widen.Entry, res *bat
 	}
 	record := func(int64) {
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
-		sh.deletions = sh.deletions.with(deletion{index: pos.Index, Range: allTimes(), unseen: true}, sh.floor)
+		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, Range: segment.AllTimes(), Unseen: true}, sh.floor)
 		sh.mover.NoteCleared(step.Metric)
 	}
 	if sh.Purged(step.Metric) {
@@ -234,7 +216,7 @@ func (sh *Shard) prune(pos cluster.Position, step *widen.Entry, res *batch.Resul
 	}
 	return sh.remove(pos, *d, r, func(int64) {
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
-		sh.deletions = sh.deletions.with(deletion{index: pos.Index, Range: allTimes()}, sh.floor)
+		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, Range: segment.AllTimes()}, sh.floor)
 		sh.mover.NoteRemoval(step.Metric)
 		sh.exemplars.Delete(d.Selectors, d.MinT, d.MaxT, isKept)
 		sh.weighExemplars()
@@ -288,10 +270,10 @@ func (sh *Shard) BytesOf(metric string) (bytes int64, _ error) {
 		return 0, sh.wrap(err)
 	}
 	for _, f := range files {
-		if f.inMemory() {
+		if f.InMemory() {
 			continue
 		}
-		stored, err := f.bytesOf(metric)
+		stored, err := f.BytesOf(metric)
 		if err != nil {
 			return 0, sh.wrap(err)
 		}

@@ -3,8 +3,8 @@ package store
 import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/block"
-	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // Newest appends the time of each series' newest sample in any life. It gives Retired for a handle whose life has
@@ -43,7 +43,7 @@ func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 	recent.Reset()
 	recent.Take(dst)
 	dst.Reset()
-	err = loadFiles(rd.files, rd.key, rd.MinT, maxt, dst)
+	err = shardfile.Load(rd.files, rd.key, rd.MinT, maxt, dst)
 	dst.Take(recent)
 	clear(recent.H)
 	return sh.wrap(err)
@@ -53,16 +53,15 @@ func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 type reading struct {
 	location
 	segment.Range
-	files       []*file      // hold the samples that are not in memory, and may be read without a lock
-	pairFiles   []pairs.File // the same, if unsure
-	turnChanges uint32       // at the start
+	files       []*shardfile.File // hold the samples that are not in memory, and may be read without a lock
+	turnChanges uint32            // at the start
 }
 
 // beginRead fills rd, and replaces dst with the samples that are in memory. If rd then has turns, loadShown must do the rest.
 func (sh *Shard) beginRead(rd *reading, h *Series, mint, maxt int64, dst *Samples) error {
 	err := sh.beginInMemory(rd, h, mint, maxt, dst)
 	if rd.unsure && err == nil {
-		rd.turns, err = sh.chooser.FiledTurns(rd.pairFiles, h.key, rd.Range)
+		rd.turns, err = sh.chooser.FiledTurns(rd.files, h.key, rd.Range)
 	}
 	return err
 }
@@ -81,7 +80,6 @@ func (sh *Shard) beginInMemory(rd *reading, h *Series, mint, maxt int64, dst *Sa
 	dst.Newest = rd.newest
 	if sh.err != nil || rd.series == nil || rd.turns != nil {
 		rd.files = sh.files
-		rd.pairFiles = sh.pairFiles
 		return sh.err
 	}
 	rd.files, err = sh.readMemory(rd.series, rd.MinT, maxt, dst)
@@ -105,7 +103,7 @@ func (sh *Shard) inMemory(key segment.Key) *series {
 }
 
 // readMemory is beginRead for a series whose state is at hand, without tentative samples. The caller holds mu.
-func (sh *Shard) readMemory(s *series, mint, maxt int64, dst *Samples) (files []*file, err error) {
+func (sh *Shard) readMemory(s *series, mint, maxt int64, dst *Samples) (files []*shardfile.File, err error) {
 	dst.Reset()
 	if mint > min(s.newest, maxt) {
 		return nil, nil
@@ -122,17 +120,6 @@ func (sh *Shard) readMemory(s *series, mint, maxt int64, dst *Samples) (files []
 		}
 	}
 	return files, err
-}
-
-func loadFiles(files []*file, key segment.Key, mint, maxt int64, dst *Samples) error {
-	for _, f := range files {
-		if f.Overlaps(mint, maxt) {
-			if err := f.Load(key, mint, maxt, dst); err != nil {
-				return f.wrap(err)
-			}
-		}
-	}
-	return nil
 }
 
 // Stats describes the samples that Load would give, from block headers where it can. It returns false if they include a
@@ -165,7 +152,7 @@ func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, 
 	for _, f := range rd.files {
 		if ok && f.Overlaps(mint, maxt) {
 			if ok, err = f.Stats(rd.key, want, mint, maxt, &st, buf); err != nil {
-				return Stats{}, false, sh.wrap(f.wrap(err))
+				return Stats{}, false, sh.wrap(f.Wrap(err))
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -9,10 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/turn"
-	"harborline.example/tidemark/internal/wire"
 )
 
 // A remote file has its samples in the bucket, and all else in a local stub. docs/internals/remote-files.md tells the whole story.
@@ -23,17 +25,15 @@ import (
 //	remote_rebuild.go  a file whose object is lost is made again from another copy, such as those of remote_kept.go
 //	remote_horizon.go  Apply never reads the bucket, since the primary puts what it would need into the entry
 
-const defaultCacheBytes = 4 << 30
-
 // bucket is what UseBucket was given.
 type bucket struct {
-	objects        Objects
+	reader         objects.Reader
 	localRetention time.Duration
 }
 
 // UseBucket says where remote files are. Files leave the disk once they are older than localRetention, unless that is 0.
-func (s *Store) UseBucket(objects Objects, localRetention time.Duration) {
-	s.bucket.Store(&bucket{objects, localRetention})
+func (s *Store) UseBucket(reader objects.Reader, localRetention time.Duration) {
+	s.bucket.Store(&bucket{reader, localRetention})
 }
 
 func (s *Store) localRetention() time.Duration {
@@ -43,41 +43,18 @@ func (s *Store) localRetention() time.Duration {
 	return 0
 }
 
-func (sh *Shard) objects() shardObjects {
-	return shardObjects{cmp.Or(sh.store.bucket.Load(), new(bucket)).objects, sh.id}
+func (sh *Shard) objects() objects.OfShard {
+	return objects.OfShard{cmp.Or(sh.store.bucket.Load(), new(bucket)).reader, sh.id}
 }
-
-// samplesObject returns the object of a remote file's samples, and the zero value for a local file.
-func (f *file) samplesObject() Object {
-	if !f.Remote() {
-		return Object{}
-	}
-	return readObject(wire.NewReader(f.Object()))
-}
-
-// wholeSize counts a remote file's samples too.
-func (f *file) wholeSize() int64 { return f.Size() + f.samplesObject().Size }
 
 // attachSources must be called before readers see some files.
-func (sh *Shard) attachSources(files []*file) {
+func (sh *Shard) attachSources(files []*shardfile.File) {
 	for _, f := range files {
-		if f.Remote() && f.source == nil {
-			f.source = &partSource{sh: sh, stub: f.Segment, object: f.samplesObject(), serial: sh.store.fetcher.serials.Add(1)}
-			f.SetSource(f.source)
+		if f.Remote() && f.Source == nil {
+			f.Source = sh.store.fetcher.Source(fetchedShard{sh}, f.Segment, f.SamplesObject())
+			f.SetSource(f.Source)
 		}
 	}
-}
-
-// requireLocal returns segment.ErrRemote if a load of a series would read the bucket.
-func requireLocal(files []*file, key segment.Key, in segment.Range) error {
-	for _, f := range files {
-		if needs, err := f.NeedsObject(key, in); err != nil {
-			return f.wrap(err)
-		} else if needs {
-			return segment.ErrRemote
-		}
-	}
-	return nil
 }
 
 // RemoteUntil reports whether a load of a series up to a time may read the bucket.
@@ -88,20 +65,8 @@ func (sh *Shard) RemoteUntil(s Series, maxt int64) bool {
 	}
 	in := segment.Range{MinT: p.floor, MaxT: maxt}
 	replicas, err := sh.namedReplicas(s.key, in)
-	isRemote := func(r turn.Replica) bool { return requireLocal(files, pairs.StreamKey(s.key, r), in) != nil }
+	isRemote := func(r turn.Replica) bool { return shardfile.RequireLocal(files, pairs.StreamKey(s.key, r), in) != nil }
 	return err != nil || slices.ContainsFunc(append(replicas, turn.Unnamed), isRemote)
-}
-
-// loadLocalFiles is loadFiles without the remote ones.
-func loadLocalFiles(files []*file, key segment.Key, mint, maxt int64, dst *Samples) error {
-	for i, f := range files {
-		if !f.Remote() {
-			if err := loadFiles(files[i:i+1], key, mint, maxt, dst); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // RemoteUsage is the size of remote files. Their stubs count in Usage.
@@ -113,7 +78,7 @@ func (sh *Shard) RemoteUsage() (u RemoteUsage) {
 	for _, f := range files {
 		if f.Remote() {
 			u.Files++
-			u.Bytes += f.samplesObject().Size
+			u.Bytes += f.SamplesObject().Size
 			u.Samples += f.Samples
 		}
 	}
@@ -140,4 +105,48 @@ func (s *Store) spareBytes() int64 {
 		return math.MaxInt64
 	}
 	return s.spare() - s.merging.Load()
+}
+
+// noteDamagedObject marks the remote file whose object an error says is missing or damaged, if it does.
+func (sh *Shard) noteDamagedObject(err error) {
+	var failure *objects.Error
+	if !errors.As(err, &failure) || !failure.Lasting() {
+		return
+	}
+	files, _, _ := sh.view()
+	for _, f := range files {
+		if f.SamplesObject() == failure.Object && f.RecentDamage() == nil {
+			f.NoteDamage(failure)
+			sh.store.log.Error("reads that need an object of the bucket are refused until it is put back", "shard", sh.id, "err", err)
+		}
+	}
+}
+
+// DamagedObject returns an error that names an object which was lately found missing or damaged, or nil.
+func (s *Store) DamagedObject() error {
+	if s.bucket.Load() == nil {
+		return nil
+	}
+	for _, sh := range s.openShards() {
+		files, _, _ := sh.view()
+		for _, f := range files {
+			if err := f.RecentDamage(); err != nil {
+				return sh.wrap(err)
+			}
+		}
+	}
+	return nil
+}
+
+type fetchedShard struct{ sh *Shard }
+
+func (v fetchedShard) Objects() objects.OfShard { return v.sh.objects() }
+func (v fetchedShard) NoteFailure(err error)    { v.sh.noteDamagedObject(err) }
+func (v fetchedShard) Sources(visit func(*objects.Source) bool) {
+	files, _, _ := v.sh.view()
+	for _, f := range files {
+		if f.Remote() && !visit(f.Source) {
+			return
+		}
+	}
 }

@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -83,7 +84,7 @@ func TestAReturningReplicaKeepsTheLastCopy(t *testing.T) {
 	peer.loseObject()
 	away.copyFrom(peer)
 	peer.bucket.OnOpen(func(context.Context) error { return errors.New("it is down") })
-	require.ErrorIs(t, away.Follow(t.Context(), peer.bucket.Latest, false), store.ErrBucket)
+	require.ErrorIs(t, away.Follow(t.Context(), peer.bucket.Latest, false), objects.ErrBucket)
 	peer.bucket.OnOpen(nil)
 	away.Reopen()
 	require.NoError(t, away.Follow(t.Context(), peer.bucket.Latest, false))
@@ -116,7 +117,7 @@ func TestAReplicaThatMissedASampleRebuildsNothing(t *testing.T) {
 	away.copyFrom(peer)
 	require.ErrorContains(t, away.Follow(t.Context(), peer.bucket.Latest, false), "lack some samples")
 	_, _, err := away.sum()
-	require.ErrorIs(t, err, store.ErrBucket, "never a partial answer")
+	require.ErrorIs(t, err, objects.ErrBucket, "never a partial answer")
 }
 
 func TestALostObjectIsSavedAgainFromAReplica(t *testing.T) {

@@ -9,8 +9,10 @@ import (
 	"os"
 	"slices"
 
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // errOvertaken means that the shard's files changed while others were made of them. The next Follow begins again.
@@ -24,8 +26,8 @@ func (sh *Shard) WantsInventory() (wants, soon bool) {
 	for _, f := range files {
 		wants = wants || f.Remote()
 		// The horizon covers the primary's files, and so perhaps only a part of this one.
-		beginsWithin := f.after < p.horizon.Index && min(f.MinT, f.newest()) < p.horizon.Time
-		isLost := f.lostAt.Load() > 0 || f.recentDamage() != nil
+		beginsWithin := f.After < p.horizon.Index && min(f.MinT, f.Newest()) < p.horizon.Time
+		isLost := f.LostAt.Load() > 0 || f.RecentDamage() != nil
 		soon = soon || f.Masked() || isLost || (!f.Remote() && beginsWithin)
 	}
 	return wants || soon, soon
@@ -44,7 +46,7 @@ func (sh *Shard) Follow(ctx context.Context, inv *Inventory, isPrimary bool) err
 	sh.offloading.Lock()
 	defer sh.offloading.Unlock()
 	complete, err := sh.adoptAll(ctx, inv)
-	if isLasting(err) || !isPrimary { // The next snapshot must not name that object again, and a backup saves none.
+	if objects.IsLasting(err) || !isPrimary { // The next snapshot must not name that object again, and a backup saves none.
 		sh.offers.Store(nil)
 	}
 	if complete || isPrimary {
@@ -63,7 +65,7 @@ func (sh *Shard) Follow(ctx context.Context, inv *Inventory, isPrimary bool) err
 func (sh *Shard) adoptAll(ctx context.Context, inv *Inventory) (complete bool, err error) {
 	complete = true
 	for _, saved := range inv.files {
-		if !saved.remote {
+		if !saved.Remote {
 			continue
 		}
 		cp, closed := sh.pin()
@@ -80,7 +82,7 @@ func (sh *Shard) adoptAll(ctx context.Context, inv *Inventory) (complete bool, e
 		complete = complete && failed == nil
 		if failed != nil && !errors.Is(failed, errOvertaken) {
 			err = errors.Join(err, failed)
-			if !isLasting(failed) && !errors.Is(failed, errNoRoom) { // A later file may make room.
+			if !objects.IsLasting(failed) && !errors.Is(failed, errNoRoom) { // A later file may make room.
 				return false, err
 			}
 		}
@@ -90,12 +92,12 @@ func (sh *Shard) adoptAll(ctx context.Context, inv *Inventory) (complete bool, e
 
 // has reports whether the checkpoint has a remote file, or no use for it.
 func (cp *pinned) has(saved savedFile) bool {
-	return saved.newest() < cp.floor || slices.ContainsFunc(cp.files, func(f *file) bool { return f.samplesObject() == saved.samplesObject })
+	return saved.Newest() < cp.floor || slices.ContainsFunc(cp.files, func(f *shardfile.File) bool { return f.SamplesObject() == saved.samplesObject })
 }
 
 // mayAdopt reports whether all that a remote file holds belongs to the checkpoint, and may be remote there.
 func (cp *pinned) mayAdopt(inv *Inventory, saved savedFile) bool {
-	return cp.sharesRemovals(inv, saved) && covers(cp.horizon, saved.stretch)
+	return cp.sharesRemovals(inv, saved) && covers(cp.horizon, saved.Stretch)
 }
 
 // sharesRemovals reports whether an inventory is of the checkpoint's log, and both have lost the same samples of a file's extent.
@@ -109,15 +111,15 @@ func (cp *pinned) sharesRemovals(inv *Inventory, saved savedFile) bool {
 func (sh *Shard) adoptRemote(ctx context.Context, cp *pinned, inv *Inventory, saved savedFile) error {
 	x := &exchange{sh: sh, cp: cp, inv: inv}
 	defer x.discard()
-	stub := &file{level: saved.level, after: saved.after, index: saved.index}
-	if err := x.spool(stub, func(out io.Writer) error { return sh.objects().download(ctx, saved.object, out) }); err != nil {
+	stub := &shardfile.File{Level: saved.Level, After: saved.After, Index: saved.Index}
+	if err := x.spool(stub, func(out io.Writer) error { return sh.objects().Download(ctx, saved.object, out) }); err != nil {
 		return err
 	}
-	named := []*file{stub}
+	named := []*shardfile.File{stub}
 	for _, f := range cp.files {
 		if inv.names(f) {
 			named = append(named, f)
-		} else if saved.meets(f.holding().stretch) {
+		} else if saved.Meets(f.Holding().Stretch) {
 			x.old = append(x.old, f)
 		}
 	}
@@ -127,7 +129,7 @@ func (sh *Shard) adoptRemote(ctx context.Context, cp *pinned, inv *Inventory, sa
 	}
 	defer release()
 	remoteThrough := uint64(0)
-	if !slices.ContainsFunc(inv.files, func(o savedFile) bool { return o.remote && o != saved && !cp.has(o) }) {
+	if !slices.ContainsFunc(inv.files, func(o savedFile) bool { return o.Remote && o != saved && !cp.has(o) }) {
 		remoteThrough = inv.remoteThrough()
 	}
 	for _, f := range x.old {
@@ -136,19 +138,19 @@ func (sh *Shard) adoptRemote(ctx context.Context, cp *pinned, inv *Inventory, sa
 			return err
 		}
 		// Without this it would seem to share entries with the remote files for ever, which makes reads and copies slower.
-		if rest.index > remoteThrough && rest.MinT >= inv.Floor {
-			rest.after = max(rest.after, remoteThrough)
+		if rest.Index > remoteThrough && rest.MinT >= inv.Floor {
+			rest.After = max(rest.After, remoteThrough)
 		}
 	}
 	return x.commit()
 }
 
 // readBack downloads the samples of a remote file. It reserves the room for them, and for those of the old files that are remote.
-func (x *exchange) readBack(ctx context.Context, f *file) (samples *segment.Segment, release func(), err error) {
-	download := func(out io.Writer) error { return x.sh.objects().download(ctx, f.samplesObject(), out) }
-	oldRemote := remoteOf(x.old)
+func (x *exchange) readBack(ctx context.Context, f *shardfile.File) (samples *segment.Segment, release func(), err error) {
+	download := func(out io.Writer) error { return x.sh.objects().Download(ctx, f.SamplesObject(), out) }
+	oldRemote := shardfile.RemoteOf(x.old)
 	for _, o := range x.sh.currentOffers(x.cp.files) {
-		if o.stub.Checksum == f.Checksum && o.stub.samplesObject() == f.samplesObject() && len(oldRemote) == 0 {
+		if o.stub.Checksum == f.Checksum && o.stub.SamplesObject() == f.SamplesObject() && len(oldRemote) == 0 {
 			return o.samples, func() {}, download(io.Discard) // The hash shows that the bucket has the offer's bytes.
 		}
 	}
@@ -174,7 +176,9 @@ func (sh *Shard) recallUnnamed(ctx context.Context, inv *Inventory) error {
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(cp.files, func(f *file) bool { return f.Remote() && !inv.names(f) && f.newest() >= max(inv.Floor, cp.floor) })
+		i := slices.IndexFunc(cp.files, func(f *shardfile.File) bool {
+			return f.Remote() && !inv.names(f) && f.Newest() >= max(inv.Floor, cp.floor)
+		})
 		if i < 0 || cp.deleting {
 			return nil
 		}
@@ -196,28 +200,28 @@ type exchange struct {
 	sh    *Shard
 	cp    *pinned
 	inv   *Inventory
-	old   []*file
-	added []spooledFile
+	old   []*shardfile.File
+	added []shardfile.Spooled
 }
 
 // spool gives f a segment, and adds it unless that is empty.
-func (x *exchange) spool(f *file, fill func(io.Writer) error) error {
+func (x *exchange) spool(f *shardfile.File, fill func(io.Writer) error) error {
 	path, seg, err := x.sh.store.spool(fill)
 	if err != nil {
 		return err
 	}
 	f.Segment = seg
-	if f.empty() && !f.Remote() {
+	if f.Empty() && !f.Remote() {
 		return os.Remove(path)
 	}
-	x.added = append(x.added, spooledFile{path, f})
+	x.added = append(x.added, shardfile.Spooled{path, f})
 	return nil
 }
 
 // subtract adds and returns what a file has beyond some samples, and beyond the catalogs of some remote files.
-func (x *exchange) subtract(ctx context.Context, f *file, known []*segment.Segment, remote []*file) (*file, error) {
+func (x *exchange) subtract(ctx context.Context, f *shardfile.File, known []*segment.Segment, remote []*shardfile.File) (*shardfile.File, error) {
 	whole, err := x.sh.wholeSegment(ctx, f)
-	if isLasting(err) {
+	if objects.IsLasting(err) {
 		return nil, x.lost(f, err)
 	}
 	if err != nil {
@@ -228,35 +232,35 @@ func (x *exchange) subtract(ctx context.Context, f *file, known []*segment.Segme
 	if err != nil {
 		return nil, err
 	}
-	rest := &file{level: f.level, after: f.after, index: f.index}
-	return rest, f.wrap(x.spool(rest, func(out io.Writer) error { return whole.ExtractWith(ctx, out, retained, known, listings) }))
+	rest := &shardfile.File{Level: f.Level, After: f.After, Index: f.Index}
+	return rest, f.Wrap(x.spool(rest, func(out io.Writer) error { return whole.ExtractWith(ctx, out, retained, known, listings) }))
 }
 
 // lost returns the error for a remote file whose object is missing or damaged, and which the inventory does not name. If the
 // inventory was saved after that was first found, a peer has the samples, and this copy is damaged. Otherwise the bucket may be
 // what has gone back. All replicas then lack the object, and must go on serving the rest.
-func (x *exchange) lost(f *file, err error) error {
+func (x *exchange) lost(f *shardfile.File, err error) error {
 	x.sh.noteDamagedObject(err)
-	f.lostAt.CompareAndSwap(0, x.sh.Position().Index)
-	if x.inv.Position.Index > f.lostAt.Load() && x.cp.history.Holds(x.inv.Position) {
-		return f.wrap(fmt.Errorf("%w: %s", ErrCorrupt, err.Error()))
+	f.LostAt.CompareAndSwap(0, x.sh.Position().Index)
+	if x.inv.Position.Index > f.LostAt.Load() && x.cp.history.Holds(x.inv.Position) {
+		return f.Wrap(fmt.Errorf("%w: %s", ErrCorrupt, err.Error()))
 	}
 	return err
 }
 
 // unlisted returns those of a file's retired series whose lives some others do not list in full. Each takes in what the others
 // list of it, so it may come after them.
-func unlisted(f *file, others []*file, retained segment.Range) ([]segment.Entry, error) {
+func unlisted(f *shardfile.File, others []*shardfile.File, retained segment.Range) ([]segment.Entry, error) {
 	listings, err := f.Listings(retained)
 	if err != nil {
-		return nil, f.wrap(err)
+		return nil, f.Wrap(err)
 	}
 	byKey := make(map[segment.Key]*segment.Entry, len(listings))
 	for i := range listings {
 		byKey[listings[i].Key] = &listings[i]
 	}
 	for _, other := range others {
-		if !other.holding().sharesEntries(f.holding().stretch) {
+		if !other.Holding().SharesEntries(f.Holding().Stretch) {
 			continue
 		}
 		err := other.Select(nil, retained.MinT, retained.MaxT, func(theirs segment.Entry) {
@@ -270,7 +274,7 @@ func unlisted(f *file, others []*file, retained segment.Range) ([]segment.Entry,
 			own.Absorb(theirs.Range, theirs.Note)
 		})
 		if err != nil {
-			return nil, other.wrap(err)
+			return nil, other.Wrap(err)
 		}
 	}
 	return slices.DeleteFunc(listings, func(e segment.Entry) bool { return byKey[e.Key] == nil }), nil
@@ -284,7 +288,7 @@ func (x *exchange) commit() error {
 	if err != nil {
 		return err
 	}
-	unchanged := containsAll(files, x.old) && sh.LastRemoval() == max(x.cp.deleted, x.cp.dropped)
+	unchanged := shardfile.ContainsAll(files, x.old) && sh.LastRemoval() == max(x.cp.deleted, x.cp.dropped)
 	if !unchanged || !sh.mayCompact() {
 		return errOvertaken
 	}
@@ -294,10 +298,6 @@ func (x *exchange) commit() error {
 // discard removes the files that commit has not taken.
 func (x *exchange) discard() {
 	for _, f := range x.added {
-		_ = os.RemoveAll(f.path) // or the next start will
+		_ = os.RemoveAll(f.Path) // or the next start will
 	}
-}
-
-func containsAll(files, some []*file) bool {
-	return !slices.ContainsFunc(some, func(f *file) bool { return !slices.Contains(files, f) })
 }

@@ -11,7 +11,9 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // A copy from a peer does not wait for the bucket, so it takes the peer's stubs unread. The files that those replace may be the
@@ -27,14 +29,14 @@ func keptIn(dir string) []string {
 }
 
 // keep gives a file that is about to be given up a second name.
-func (im *Import) keep(f *file, through cluster.Position) error {
+func (im *Import) keep(f *shardfile.File, through cluster.Position) error {
 	return linkOnce(im.path(f), filepath.Join(im.dir, fmt.Sprintf(keptName, through.Epoch, through.Index, f.Checksum)))
 }
 
 // keepOutdated keeps those of some files that aim has given up, if they may have samples of a peer's remote files.
-func (im *Import) keepOutdated(had []*file, theirs []holding) (err error) {
+func (im *Import) keepOutdated(had []*shardfile.File, theirs []shardfile.Holding) (err error) {
 	for _, f := range had {
-		mayReplace := func(h holding) bool { return h.remote && h.Samples.Overlaps(f.MinT, f.MaxT) }
+		mayReplace := func(h shardfile.Holding) bool { return h.Remote && h.Samples.Overlaps(f.MinT, f.MaxT) }
 		if !slices.Contains(im.files, f) && slices.ContainsFunc(theirs, mayReplace) {
 			err = errors.Join(err, im.keep(f, cluster.Position{}))
 		}
@@ -60,7 +62,7 @@ func linkOnce(from, to string) error {
 }
 
 // openKept returns nil for a damaged file. One that may have samples which the shard must not gets the index 0.
-func (sh *Shard) openKept(cp *pinned, name string) (*file, error) {
+func (sh *Shard) openKept(cp *pinned, name string) (*shardfile.File, error) {
 	var position cluster.Position
 	if _, err := fmt.Sscanf(name, keptName, &position.Epoch, &position.Index, new(uint32)); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
@@ -72,9 +74,9 @@ func (sh *Shard) openKept(cp *pinned, name string) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{Segment: seg, index: position.Index}
-	if !cp.history.Holds(position) || cp.outdates(savedFile{holding: f.holding()}, position.Index) {
-		f.index = 0
+	f := &shardfile.File{Segment: seg, Index: position.Index}
+	if !cp.history.Holds(position) || cp.outdates(savedFile{Holding: f.Holding()}, position.Index) {
+		f.Index = 0
 	}
 	return f, nil
 }
@@ -88,7 +90,7 @@ func (sh *Shard) releaseKept(ctx context.Context) error {
 	if err != nil || cp.deleting {
 		return err
 	}
-	var donors, lost []*file
+	var donors, lost []*shardfile.File
 	for _, name := range keptIn(sh.dir) {
 		kept, err := sh.openKept(cp, name)
 		if err != nil {
@@ -100,7 +102,7 @@ func (sh *Shard) releaseKept(ctx context.Context) error {
 		}
 		if len(unsafe) > 0 {
 			donors = append(donors, kept)
-			lost = append(lost, slices.DeleteFunc(unsafe, func(f *file) bool { return slices.Contains(lost, f) })...)
+			lost = append(lost, slices.DeleteFunc(unsafe, func(f *shardfile.File) bool { return slices.Contains(lost, f) })...)
 		} else if err := os.Remove(filepath.Join(sh.dir, name)); err != nil {
 			return err
 		}
@@ -112,16 +114,16 @@ func (sh *Shard) releaseKept(ctx context.Context) error {
 	return sh.rebuildFromKept(ctx, cp, lost, donors)
 }
 
-func (sh *Shard) rebuildFromKept(ctx context.Context, cp *pinned, lost, kept []*file) (err error) {
-	if undigested := slices.DeleteFunc(slices.Clone(lost), (*file).HasDigests); len(undigested) > 0 {
-		current := slices.DeleteFunc(slices.Clone(kept), func(f *file) bool { return f.index == 0 })
+func (sh *Shard) rebuildFromKept(ctx context.Context, cp *pinned, lost, kept []*shardfile.File) (err error) {
+	if undigested := slices.DeleteFunc(slices.Clone(lost), (*shardfile.File).HasDigests); len(undigested) > 0 {
+		current := slices.DeleteFunc(slices.Clone(kept), func(f *shardfile.File) bool { return f.Index == 0 })
 		err = sh.rebuild(cp, undigested, func(r *rebuilding) error { return r.takeKept(ctx, current) })
 	}
 	var donors []*segment.Segment
 	for _, f := range kept {
 		if whole, failed := sh.wholeSegment(ctx, f); failed == nil {
 			donors = append(donors, whole)
-		} else if !isLasting(failed) { // It may be a stub of the very object that is lost.
+		} else if !objects.IsLasting(failed) { // It may be a stub of the very object that is lost.
 			return errors.Join(err, errors.New(failed.Error())) // Damage to a kept file is not the shard's.
 		}
 	}
@@ -134,19 +136,19 @@ func (sh *Shard) rebuildFromKept(ctx context.Context, cp *pinned, lost, kept []*
 }
 
 // lostAround reads back the remote files that may have replaced a kept one, which may be nil. It returns those whose objects are lost.
-func (sh *Shard) lostAround(ctx context.Context, cp *pinned, kept *file) (lost []*file, _ error) {
+func (sh *Shard) lostAround(ctx context.Context, cp *pinned, kept *shardfile.File) (lost []*shardfile.File, _ error) {
 	if kept == nil {
 		return nil, nil
 	}
-	for _, f := range remoteOf(cp.files) {
-		if f.wasRead.Load() || !f.Overlaps(kept.MinT, kept.MaxT) {
+	for _, f := range shardfile.RemoteOf(cp.files) {
+		if f.WasRead.Load() || !f.Overlaps(kept.MinT, kept.MaxT) {
 			continue
 		}
-		err := sh.objects().download(ctx, f.samplesObject(), io.Discard)
+		err := sh.objects().Download(ctx, f.SamplesObject(), io.Discard)
 		switch {
 		case err == nil:
-			f.wasRead.Store(true)
-		case isLasting(err):
+			f.WasRead.Store(true)
+		case objects.IsLasting(err):
 			sh.noteDamagedObject(err)
 			lost = append(lost, f)
 		default:
@@ -157,11 +159,11 @@ func (sh *Shard) lostAround(ctx context.Context, cp *pinned, kept *file) (lost [
 }
 
 // takeKept is for stubs with no digests. It fails unless the kept files have all the lost samples, which only a count can tell.
-func (r *rebuilding) takeKept(ctx context.Context, donors []*file) error {
+func (r *rebuilding) takeKept(ctx context.Context, donors []*shardfile.File) error {
 	for _, kept := range donors {
 		whole, err := r.sh.wholeSegment(ctx, kept)
 		if err == nil {
-			err = r.take(ctx, kept.holding().stretch, whole)
+			err = r.take(ctx, kept.Holding().Stretch, whole)
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %s", ErrTooFew, err.Error()) // Damage to a kept file is not the shard's.

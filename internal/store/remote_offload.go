@@ -8,7 +8,9 @@ import (
 	"os"
 	"slices"
 
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // errNoRoom puts off work on remote files.
@@ -16,19 +18,19 @@ var errNoRoom = errors.New("the disk has no room to spare for a remote file")
 
 // offer is a remote file that snapshots list in the place of some of the shard's files. The shard itself changes only in Follow.
 type offer struct {
-	inputs   []*file
-	stub     *file
+	inputs   []*shardfile.File
+	stub     *shardfile.File
 	samples  *segment.Segment
 	inMemory bool // of samples
 }
 
 // currentOffers returns the offers whose inputs are all among some files.
-func (sh *Shard) currentOffers(files []*file) []*offer {
+func (sh *Shard) currentOffers(files []*shardfile.File) []*offer {
 	offers := sh.offers.Load()
 	if offers == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(*offers), func(o *offer) bool { return !containsAll(files, o.inputs) })
+	return slices.DeleteFunc(slices.Clone(*offers), func(o *offer) bool { return !shardfile.ContainsAll(files, o.inputs) })
 }
 
 // PrepareOffload makes remote files for the next Snapshot, about maxFileBytes at a time: of the local files that the horizon covers, of
@@ -44,14 +46,14 @@ func (sh *Shard) PrepareOffload(ctx context.Context) error {
 	files = p.covered(files)
 	offers := sh.currentOffers(files)
 	var (
-		taken []*file
+		taken []*shardfile.File
 		size  int64
 	)
 	for _, o := range offers {
 		taken = append(taken, o.inputs...)
 		size += o.samples.Size()
 	}
-	for size < maxFileBytes && ctx.Err() == nil {
+	for size < shardfile.MaxBytes && ctx.Err() == nil {
 		inputs := sh.pickOffload(files, taken, &p)
 		if len(inputs) == 0 {
 			break
@@ -87,25 +89,27 @@ func (sh *Shard) noteFailure(err error) {
 }
 
 // pickOffload returns the neighbouring files to make a remote file of next, if any.
-func (sh *Shard) pickOffload(files, taken []*file, p *published) []*file {
-	isFree := func(f *file) bool {
-		return f.newest() >= p.floor && !slices.Contains(taken, f) && f.recentDamage() == nil
+func (sh *Shard) pickOffload(files, taken []*shardfile.File, p *published) []*shardfile.File {
+	isFree := func(f *shardfile.File) bool {
+		return f.Newest() >= p.floor && !slices.Contains(taken, f) && f.RecentDamage() == nil
 	}
-	isDue := func(f *file) bool { return isFree(f) && !f.Remote() && covers(p.horizon, f.holding().stretch) }
-	span := mergeSpan(files, p.floor)
+	isDue := func(f *shardfile.File) bool {
+		return isFree(f) && !f.Remote() && covers(p.horizon, f.Holding().Stretch)
+	}
+	span := shardfile.MergeSpan(files, p.floor)
 	if i := slices.IndexFunc(files, isDue); i >= 0 && sh.store.localRetention() > 0 {
-		return files[i : i+max(len(longestRun(files[i:], span, isDue)), 1)]
+		return files[i : i+max(len(shardfile.LongestRun(files[i:], span, isDue)), 1)]
 	}
-	if run := pickMerge(files, span, sh.store.fileBudget(), func(f *file) bool { return isFree(f) && f.Remote() }); len(run) > 0 {
+	if run := shardfile.PickMerge(files, span, sh.store.fileBudget(), func(f *shardfile.File) bool { return isFree(f) && f.Remote() }); len(run) > 0 {
 		return run
 	}
-	if i := slices.IndexFunc(files, func(f *file) bool { return isFree(f) && f.Masked() }); i >= 0 {
+	if i := slices.IndexFunc(files, func(f *shardfile.File) bool { return isFree(f) && f.Masked() }); i >= 0 {
 		return files[i : i+1]
 	}
 	return nil
 }
 
-func (sh *Shard) makeOffer(ctx context.Context, w workspace, inputs []*file, floor int64, dense bool) (*offer, error) {
+func (sh *Shard) makeOffer(ctx context.Context, w workspace, inputs []*shardfile.File, floor int64, dense bool) (*offer, error) {
 	var segments []*segment.Segment
 	for _, f := range inputs {
 		seg, err := sh.wholeSegment(ctx, f)
@@ -123,17 +127,13 @@ func (sh *Shard) makeOffer(ctx context.Context, w workspace, inputs []*file, flo
 	if err != nil {
 		return nil, err
 	}
-	object := Object{[sha256.Size]byte(hash.Sum(nil)), samples.Size()}
-	stub, err := sh.store.spoolUnnamed(func(out io.Writer) error { return draft.WriteStub(ctx, out, samples, object.append(nil)) })
-	return &offer{inputs, mergedFile(inputs, stub), samples, w.inMemory > 0}, err
-}
-
-func remoteOf(files []*file) []*file {
-	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return !f.Remote() })
+	object := objects.Object{[sha256.Size]byte(hash.Sum(nil)), samples.Size()}
+	stub, err := sh.store.spoolUnnamed(func(out io.Writer) error { return draft.WriteStub(ctx, out, samples, object.Append(nil)) })
+	return &offer{inputs, shardfile.Merged(inputs, stub), samples, w.inMemory > 0}, err
 }
 
 // wholeSegment returns a file as an ordinary segment. For a remote file it downloads all the samples.
-func (sh *Shard) wholeSegment(ctx context.Context, f *file) (*segment.Segment, error) {
+func (sh *Shard) wholeSegment(ctx context.Context, f *shardfile.File) (*segment.Segment, error) {
 	if !f.Remote() {
 		return f.Segment, nil
 	}
@@ -141,8 +141,8 @@ func (sh *Shard) wholeSegment(ctx context.Context, f *file) (*segment.Segment, e
 }
 
 // localize writes a remote file as an ordinary segment.
-func (s *Store) localize(ctx context.Context, from shardObjects, f *file, out io.Writer) error {
-	samples, err := s.spoolUnnamed(func(out io.Writer) error { return from.download(ctx, f.samplesObject(), out) })
+func (s *Store) localize(ctx context.Context, from objects.OfShard, f *shardfile.File, out io.Writer) error {
+	samples, err := s.spoolUnnamed(func(out io.Writer) error { return from.Download(ctx, f.SamplesObject(), out) })
 	if err != nil {
 		return err
 	}
@@ -156,18 +156,18 @@ func (s *Store) spoolUnnamed(fill func(io.Writer) error) (*segment.Segment, erro
 		return nil, err
 	}
 	defer os.Remove(f.Name())
-	if err = errors.Join(fill(&syncingWriter{file: f}), f.Close()); err != nil {
+	if err = errors.Join(fill(&shardfile.SyncingWriter{File: f}), f.Close()); err != nil {
 		return nil, err
 	}
 	return s.openSegment(f.Name())
 }
 
 // withOffers returns some files with each offer's stub in the place of its inputs.
-func withOffers(files []*file, offers []*offer) []*file {
+func withOffers(files []*shardfile.File, offers []*offer) []*shardfile.File {
 	files = slices.Clone(files)
 	for _, o := range offers {
 		files[slices.Index(files, o.inputs[0])] = o.stub
-		files = slices.DeleteFunc(files, func(f *file) bool { return slices.Contains(o.inputs, f) })
+		files = slices.DeleteFunc(files, func(f *shardfile.File) bool { return slices.Contains(o.inputs, f) })
 	}
 	return files
 }

@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"slices"
 
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // A remote file whose object is lost can be made again from another copy of the shard, the donor, however its files differ.
@@ -17,8 +19,8 @@ import (
 func (sh *Shard) LostObjects() (names []string) {
 	files, _, _ := sh.view()
 	for _, f := range files {
-		if f.recentDamage() != nil {
-			names = append(names, f.samplesObject().Name())
+		if f.RecentDamage() != nil {
+			names = append(names, f.SamplesObject().Name())
 		}
 	}
 	return names
@@ -27,8 +29,8 @@ func (sh *Shard) LostObjects() (names []string) {
 // RemoteObjects returns the names of all remote files' objects.
 func (sh *Shard) RemoteObjects() (names []string) {
 	files, _, _ := sh.view()
-	for _, f := range remoteOf(files) {
-		names = append(names, f.samplesObject().Name())
+	for _, f := range shardfile.RemoteOf(files) {
+		names = append(names, f.SamplesObject().Name())
 	}
 	return names
 }
@@ -40,18 +42,18 @@ func (sh *Shard) NeedsObject(name string) bool { return sh.remoteFile(name) != n
 func (sh *Shard) NoteMissing(name string) { sh.noteLost(name, fs.ErrNotExist) }
 
 // NoteDamaged tells the shard of an object that has the wrong bytes.
-func (sh *Shard) NoteDamaged(name string) { sh.noteLost(name, ErrDamagedObject) }
+func (sh *Shard) NoteDamaged(name string) { sh.noteLost(name, objects.ErrDamaged) }
 
 func (sh *Shard) noteLost(name string, cause error) {
 	if f := sh.remoteFile(name); f != nil {
-		sh.noteDamagedObject(f.samplesObject().unreadable(cause))
+		sh.noteDamagedObject(f.SamplesObject().Unreadable(cause))
 	}
 }
 
-func (sh *Shard) remoteFile(objectName string) *file {
+func (sh *Shard) remoteFile(objectName string) *shardfile.File {
 	files, _, _ := sh.view()
 	for _, f := range files {
-		if f.Remote() && f.samplesObject().Name() == objectName {
+		if f.Remote() && f.SamplesObject().Name() == objectName {
 			return f
 		}
 	}
@@ -59,27 +61,27 @@ func (sh *Shard) remoteFile(objectName string) *file {
 }
 
 // Rebuild makes local files of those with lost objects for which an inventory can be the donor, and reports whether there were any.
-func (sh *Shard) Rebuild(ctx context.Context, donor *Inventory, objects Objects) (rebuilt bool, _ error) {
+func (sh *Shard) Rebuild(ctx context.Context, donor *Inventory, reader objects.Reader) (rebuilt bool, _ error) {
 	sh.offloading.Lock()
 	defer sh.offloading.Unlock()
 	cp, err := sh.pin()
 	if err != nil {
 		return false, sh.wrap(err)
 	}
-	lost := slices.DeleteFunc(slices.Clone(cp.files), func(f *file) bool { return f.recentDamage() == nil || !cp.mayRebuild(f, donor) })
+	lost := slices.DeleteFunc(slices.Clone(cp.files), func(f *shardfile.File) bool { return f.RecentDamage() == nil || !cp.mayRebuild(f, donor) })
 	if len(lost) == 0 {
 		return false, nil
 	}
 	err = sh.rebuild(cp, lost, func(r *rebuilding) error {
 		for _, saved := range donor.files {
-			if _, isNeeded := r.within(saved.stretch); !isNeeded || (saved.remote && cp.has(saved)) {
+			if _, isNeeded := r.within(saved.Stretch); !isNeeded || (saved.Remote && cp.has(saved)) {
 				continue
 			}
-			whole, err := sh.store.downloadWhole(ctx, shardObjects{objects, sh.id}, saved)
+			whole, err := sh.store.downloadWhole(ctx, objects.OfShard{reader, sh.id}, saved)
 			if err != nil {
 				return err
 			}
-			if err := r.take(ctx, saved.stretch, whole); err != nil {
+			if err := r.take(ctx, saved.Stretch, whole); err != nil {
 				return err
 			}
 		}
@@ -89,44 +91,44 @@ func (sh *Shard) Rebuild(ctx context.Context, donor *Inventory, objects Objects)
 }
 
 // mayRebuild reports whether an inventory can be the donor for one of the checkpoint's files.
-func (cp *pinned) mayRebuild(f *file, donor *Inventory) bool {
-	lost := savedFile{holding: f.holding()}
-	hasAll := !donor.names(f) && f.index <= donor.Position.Index && donor.Floor <= max(cp.floor, f.MinT)
-	hasLater := func(saved savedFile) bool { return saved.meets(lost.stretch) && saved.index > cp.position.Index }
+func (cp *pinned) mayRebuild(f *shardfile.File, donor *Inventory) bool {
+	lost := savedFile{Holding: f.Holding()}
+	hasAll := !donor.names(f) && f.Index <= donor.Position.Index && donor.Floor <= max(cp.floor, f.MinT)
+	hasLater := func(saved savedFile) bool { return saved.Meets(lost.Stretch) && saved.Index > cp.position.Index }
 	return hasAll && cp.sharesRemovals(donor, lost) && !slices.ContainsFunc(donor.files, hasLater)
 }
 
 // downloadWhole returns a saved file as an ordinary segment.
-func (s *Store) downloadWhole(ctx context.Context, from shardObjects, saved savedFile) (*segment.Segment, error) {
-	seg, err := s.spoolUnnamed(func(out io.Writer) error { return from.download(ctx, saved.object, out) })
-	if err != nil || !saved.remote {
+func (s *Store) downloadWhole(ctx context.Context, from objects.OfShard, saved savedFile) (*segment.Segment, error) {
+	seg, err := s.spoolUnnamed(func(out io.Writer) error { return from.Download(ctx, saved.object, out) })
+	if err != nil || !saved.Remote {
 		return seg, err
 	}
-	return s.spoolUnnamed(func(out io.Writer) error { return s.localize(ctx, from, &file{Segment: seg}, out) })
+	return s.spoolUnnamed(func(out io.Writer) error { return s.localize(ctx, from, &shardfile.File{Segment: seg}, out) })
 }
 
 // rebuilding is an exchange whose old files have lost their objects.
 type rebuilding struct {
 	exchange
-	sound   map[*file]*segment.Segment // those of the other files that have been needed, as ordinary segments
-	samples int64                      // taken so far
+	sound   map[*shardfile.File]*segment.Segment // those of the other files that have been needed, as ordinary segments
+	samples int64                                // taken so far
 }
 
 // rebuild replaces some remote files by their catalogs, and by the samples that fill takes.
-func (sh *Shard) rebuild(cp *pinned, lost []*file, fill func(*rebuilding) error) error {
+func (sh *Shard) rebuild(cp *pinned, lost []*shardfile.File, fill func(*rebuilding) error) error {
 	release, fits := sh.store.reserve(slices.Concat(lost, lost)) // a donor's files, and what is taken from them
 	if !fits {
 		return errNoRoom
 	}
 	defer release()
-	r := &rebuilding{exchange: exchange{sh: sh, cp: cp, old: lost}, sound: map[*file]*segment.Segment{}}
+	r := &rebuilding{exchange: exchange{sh: sh, cp: cp, old: lost}, sound: map[*shardfile.File]*segment.Segment{}}
 	defer r.discard()
 	if err := fill(r); err != nil {
 		sh.noteDamagedObject(err) // If that is another file's, the next try rebuilds both.
 		return err
 	}
 	for _, f := range lost {
-		catalog := &file{level: f.level, after: f.after, index: f.index}
+		catalog := &shardfile.File{Level: f.Level, After: f.After, Index: f.Index}
 		if err := r.spool(catalog, func(out io.Writer) error { return writeCatalog(out, f.Segment) }); err != nil {
 			return err
 		}
@@ -135,13 +137,13 @@ func (sh *Shard) rebuild(cp *pinned, lost []*file, fill func(*rebuilding) error)
 }
 
 // within returns the least stretch that holds the lost files which meet another, if any do.
-func (r *rebuilding) within(s stretch) (lost stretch, ok bool) {
+func (r *rebuilding) within(s shardfile.Stretch) (lost shardfile.Stretch, ok bool) {
 	for _, f := range r.old {
-		if own := f.holding().stretch; own.meets(s) {
+		if own := f.Holding().Stretch; own.Meets(s) {
 			if !ok {
 				lost = own
 			}
-			lost = lost.hull(own)
+			lost = lost.Hull(own)
 			ok = true
 		}
 	}
@@ -149,7 +151,7 @@ func (r *rebuilding) within(s stretch) (lost stretch, ok bool) {
 }
 
 // take adds the lost samples that one file of a donor has.
-func (r *rebuilding) take(ctx context.Context, from stretch, whole *segment.Segment) error {
+func (r *rebuilding) take(ctx context.Context, from shardfile.Stretch, whole *segment.Segment) error {
 	lost, ok := r.within(from)
 	if !ok {
 		return nil
@@ -161,10 +163,10 @@ func (r *rebuilding) take(ctx context.Context, from stretch, whole *segment.Segm
 	}
 	var known []*segment.Segment
 	for _, added := range r.added {
-		known = append(known, added.file.Segment)
+		known = append(known, added.File.Segment)
 	}
 	for _, f := range r.cp.files {
-		if slices.Contains(r.old, f) || !f.holding().meets(from) {
+		if slices.Contains(r.old, f) || !f.Holding().Meets(from) {
 			continue
 		}
 		if r.sound[f] == nil {
@@ -176,7 +178,7 @@ func (r *rebuilding) take(ctx context.Context, from stretch, whole *segment.Segm
 		}
 		known = append(known, r.sound[f])
 	}
-	part := &file{level: r.old[0].level, after: max(from.after, lost.after), index: min(from.index, lost.index)}
+	part := &shardfile.File{Level: r.old[0].Level, After: max(from.After, lost.After), Index: min(from.Index, lost.Index)}
 	if err := r.spool(part, func(out io.Writer) error { return whole.ExtractWith(ctx, out, from.Samples, known, nil) }); err != nil {
 		return err
 	}

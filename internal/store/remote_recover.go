@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // A stub's digests let any file be a donor for its lost object: one that has missed deletions, or one of a log that the shard has
@@ -17,25 +18,25 @@ import (
 var ErrTooFew = errors.New("the files that are left lack some samples of a lost object")
 
 // recoverFile replaces a remote file that has digests by a local one. The caller holds offloading.
-func (sh *Shard) recoverFile(ctx context.Context, lost *file, donors []*segment.Segment) error {
+func (sh *Shard) recoverFile(ctx context.Context, lost *shardfile.File, donors []*segment.Segment) error {
 	cp, err := sh.pin()
 	if err != nil {
 		return err
 	}
-	release, fits := sh.store.reserve([]*file{lost})
+	release, fits := sh.store.reserve([]*shardfile.File{lost})
 	if !fits {
 		return errNoRoom
 	}
 	defer release()
-	x := &exchange{sh: sh, cp: cp, old: []*file{lost}}
+	x := &exchange{sh: sh, cp: cp, old: []*shardfile.File{lost}}
 	defer x.discard()
 	var lacking []segment.Key
-	err = x.spool(&file{level: lost.level, after: lost.after, index: lost.index}, func(out io.Writer) (err error) {
+	err = x.spool(&shardfile.File{Level: lost.Level, After: lost.After, Index: lost.Index}, func(out io.Writer) (err error) {
 		lacking, err = lost.Recover(ctx, out, cp.recoveryOf(lost, donors))
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("cannot recover object %s: %s", lost.samplesObject().Name(), err.Error()) // Damage to a donor is not the shard's.
+		return fmt.Errorf("cannot recover object %s: %s", lost.SamplesObject().Name(), err.Error()) // Damage to a donor is not the shard's.
 	}
 	if len(lacking) > 0 {
 		return sh.errLacking(lost, lacking)
@@ -43,10 +44,10 @@ func (sh *Shard) recoverFile(ctx context.Context, lost *file, donors []*segment.
 	return x.commit()
 }
 
-func (cp *pinned) recoveryOf(lost *file, donors []*segment.Segment) segment.Recovery {
+func (cp *pinned) recoveryOf(lost *shardfile.File, donors []*segment.Segment) segment.Recovery {
 	r := segment.Recovery{Donors: donors, Floor: cp.floor}
 	for _, f := range cp.files {
-		if f != lost && f.recentDamage() == nil {
+		if f != lost && f.RecentDamage() == nil {
 			r.Others = append(r.Others, f.Segment)
 		}
 	}
@@ -61,7 +62,7 @@ func (cp *pinned) recoveryOf(lost *file, donors []*segment.Segment) segment.Reco
 }
 
 // errLacking names one of the series that keep a file from being recovered.
-func (sh *Shard) errLacking(lost *file, lacking []segment.Key) error {
+func (sh *Shard) errLacking(lost *shardfile.File, lacking []segment.Key) error {
 	streams := segment.Removal{Keys: lacking}
 	var example string
 	_, err := keysWhere(sh.Selection(nil, lost.MinT, lost.MaxT), func(s *Series) bool {
@@ -71,7 +72,7 @@ func (sh *Shard) errLacking(lost *file, lacking []segment.Key) error {
 		return false
 	})
 	const text = "%w, %s, in %d series such as %s; the rest is recovered once those series are deleted"
-	return errors.Join(fmt.Errorf(text, ErrTooFew, lost.samplesObject().Name(), len(lacking), example), err)
+	return errors.Join(fmt.Errorf(text, ErrTooFew, lost.SamplesObject().Name(), len(lacking), example), err)
 }
 
 // Recover makes local files of those with lost objects, from an inventory that need not be of the shard's log.
@@ -80,14 +81,14 @@ func (sh *Shard) Recover(ctx context.Context, donor *Inventory) error {
 	defer sh.offloading.Unlock()
 	files, _, err := sh.view()
 	for _, f := range files {
-		if f.recentDamage() != nil && f.HasDigests() {
+		if f.RecentDamage() != nil && f.HasDigests() {
 			err = errors.Join(err, sh.recoverFromSaved(ctx, f, donor))
 		}
 	}
 	return sh.wrap(err)
 }
 
-func (sh *Shard) recoverFromSaved(ctx context.Context, lost *file, donor *Inventory) error {
+func (sh *Shard) recoverFromSaved(ctx context.Context, lost *shardfile.File, donor *Inventory) error {
 	var donors []*segment.Segment
 	for _, saved := range donor.files {
 		if !saved.Samples.Overlaps(lost.MinT, lost.MaxT) {

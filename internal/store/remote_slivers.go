@@ -1,10 +1,8 @@
 package store
 
 import (
-	"slices"
-
-	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // A deletion cannot read a remote file's samples, so the life that it leaves a series ends where the deletion begins, and not at a
@@ -12,7 +10,7 @@ import (
 
 // slivers returns the series that have one within a range.
 func (sh *Shard) slivers(in segment.Range) (map[segment.Key]bool, error) {
-	var cuts deletions
+	var cuts shardfile.Deletions
 	files, p, err := sh.view()
 	if err != nil || p.horizon.Index == 0 {
 		return nil, err
@@ -20,40 +18,16 @@ func (sh *Shard) slivers(in segment.Range) (map[segment.Key]bool, error) {
 	sh.reading(func() { cuts = sh.deletions })
 	keys := map[segment.Key]bool{}
 	for _, f := range files {
-		if !f.Retired.Overlaps(in.MinT, min(in.MaxT, p.horizon.Time)) || !cuts.endAndBeginIn(f.Retired) {
+		if !f.Retired.Overlaps(in.MinT, min(in.MaxT, p.horizon.Time)) || !cuts.EndAndBeginIn(f.Retired) {
 			continue
 		}
-		listed, err := f.sliversOf(cuts)
+		listed, err := f.SliversOf(cuts)
 		if err != nil {
-			return nil, f.wrap(err)
+			return nil, f.Wrap(err)
 		}
 		for _, k := range listed {
 			keys[k] = true
 		}
 	}
 	return keys, nil
-}
-
-// endAndBeginIn reports whether a range can hold a sliver.
-func (ds deletions) endAndBeginIn(r segment.Range) bool {
-	return slices.ContainsFunc(ds, func(d deletion) bool { return r.MinT-1 <= d.MaxT && d.MaxT < r.MaxT }) &&
-		slices.ContainsFunc(ds, func(d deletion) bool { return r.MinT < d.MinT && d.MinT-1 <= r.MaxT })
-}
-
-// sliversOf reads the catalog only once, since a deletion that leaves another sliver makes a new file.
-func (f *file) sliversOf(cuts deletions) (keys []segment.Key, _ error) {
-	if known := f.slivers.Load(); known != nil {
-		return *known, nil
-	}
-	err := f.Select(nil, f.Retired.MinT, f.Retired.MaxT, func(e segment.Entry) {
-		begins := func(d deletion) bool { return d.MaxT == e.MinT-1 }
-		ends := func(d deletion) bool { return d.MinT <= e.MaxT+1 && e.MaxT-dedup.LongestDelay < d.MinT } // see withDelay
-		if slices.ContainsFunc(cuts, begins) && slices.ContainsFunc(cuts, ends) {
-			keys = append(keys, e.Key)
-		}
-	})
-	if err == nil {
-		f.slivers.Store(&keys)
-	}
-	return keys, err
 }

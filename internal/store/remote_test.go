@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -155,13 +156,13 @@ func TestABucketThatHangsRefusesOldReadsAndHoldsUpNothingElse(t *testing.T) {
 		require.Zero(t, time.Since(began))
 
 		err := <-failed
-		require.ErrorIs(t, err, store.ErrBucket)
+		require.ErrorIs(t, err, objects.ErrBucket)
 		require.Equal(t, fault.KindRefused, fault.KindOf(err))
 		synctest.Wait()
 		began = time.Now()
 		for range 100 {
 			_, _, err = a.sum()
-			require.ErrorIs(t, err, store.ErrBucket)
+			require.ErrorIs(t, err, objects.ErrBucket)
 		}
 		require.Less(t, time.Since(began), time.Second)
 
@@ -214,11 +215,11 @@ func TestNothingLeavesTheDiskUntilItHasBeenReadBack(t *testing.T) {
 	require.True(t, a.bucket.Save(t, a.Shard.Shard))
 
 	a.bucket.OnOpen(func(context.Context) error { return errors.New("it is down") })
-	require.ErrorIs(t, a.Follow(t.Context(), a.bucket.Latest, true), store.ErrBucket)
+	require.ErrorIs(t, a.Follow(t.Context(), a.bucket.Latest, true), objects.ErrBucket)
 	a.bucket.OnOpen(nil)
 	object := a.bucket.Latest.Remote()[0]
 	a.bucket.Bytes(object)[100]++
-	require.ErrorIs(t, a.Follow(t.Context(), a.bucket.Latest, true), store.ErrDamagedObject)
+	require.ErrorIs(t, a.Follow(t.Context(), a.bucket.Latest, true), objects.ErrDamaged)
 	require.Zero(t, a.RemoteUsage().Files)
 
 	a.bucket.Save(t, a.Shard.Shard)
@@ -333,7 +334,7 @@ func TestALostObjectIsDamageOnlyOnceAPeerHasSavedTheShardWithoutIt(t *testing.T)
 	peer.bucket.Attach(a.Store) // It is like a copy of the bucket from before the offload.
 	for range 2 {
 		err := a.Follow(t.Context(), peer.bucket.Latest, false)
-		require.ErrorIs(t, err, store.ErrBucket)
+		require.ErrorIs(t, err, objects.ErrBucket)
 		require.NotErrorIs(t, err, store.ErrCorrupt)
 	}
 	require.Error(t, a.Store.DamagedObject())

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // workspace is the room for an object while it is made or read back. That is the disk if it has enough to spare. Otherwise work
@@ -17,7 +18,7 @@ type workspace struct {
 }
 
 // reserveWorkspace returns room for as much as some files have, or errNoRoom.
-func (s *Store) reserveWorkspace(files []*file, freesDisk bool) (workspace, error) {
+func (s *Store) reserveWorkspace(files []*shardfile.File, freesDisk bool) (workspace, error) {
 	if release, fits := s.reserve(files); fits {
 		return workspace{store: s, release: release}, nil
 	}
@@ -26,12 +27,12 @@ func (s *Store) reserveWorkspace(files []*file, freesDisk bool) (workspace, erro
 	}
 	var size int64
 	for _, f := range files {
-		size += f.wholeSize()
+		size += f.WholeSize()
 	}
 	w := workspace{s, size, func() { s.offloadBytes.Add(-size) }}
 	if s.offloadBytes.Add(size)+s.offeredInMemory() > s.maxOffloadBytes {
 		w.release()
-		s.fetcher.cache.Clear() // Its room may do for the next try.
+		s.fetcher.ClearCache() // Its room may do for the next try.
 		return workspace{}, errNoRoom
 	}
 	return w, nil
@@ -50,10 +51,10 @@ func (s *Store) offeredInMemory() (size int64) {
 }
 
 // reserveOffer returns room for a remote file of some inputs. Of local ones it takes as many as fit.
-func (s *Store) reserveOffer(inputs []*file) (_ workspace, taken []*file, _ error) {
+func (s *Store) reserveOffer(inputs []*shardfile.File) (_ workspace, taken []*shardfile.File, _ error) {
 	isLocal := !inputs[0].Remote()
 	for {
-		w, err := s.reserveWorkspace(slices.Concat(inputs, remoteOf(inputs)), isLocal)
+		w, err := s.reserveWorkspace(slices.Concat(inputs, shardfile.RemoteOf(inputs)), isLocal)
 		if err == nil || !isLocal || len(inputs) == 1 {
 			return w, inputs, err
 		}

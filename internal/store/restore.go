@@ -12,7 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // downloadsAtOnce is for one shard.
@@ -21,15 +23,15 @@ const downloadsAtOnce = 4
 // Restore is Fetch for the objects of an inventory, and keeps nothing that the shard had. After a failure or a crash, the next
 // Import's Restore skips the objects that are already here. An error names the object that is missing or damaged.
 // With allLocal the shard needs none of the objects afterwards.
-func (im *Import) Restore(ctx context.Context, inv *Inventory, objects Objects, allLocal bool) error {
-	if err := im.restore(ctx, inv, shardObjects{objects, im.id}, allLocal); err != nil {
+func (im *Import) Restore(ctx context.Context, inv *Inventory, reader objects.Reader, allLocal bool) error {
+	if err := im.restore(ctx, inv, objects.OfShard{reader, im.id}, allLocal); err != nil {
 		return fmt.Errorf("restore shard %d: %w", im.id, err)
 	}
 	return nil
 }
 
 // WithSaved calls use with a private copy of a saved shard, which is deleted afterwards. The shard of that id here is not touched.
-func (s *Store) WithSaved(ctx context.Context, id cluster.ShardID, inv *Inventory, objects Objects, use func(*Shard) error) error {
+func (s *Store) WithSaved(ctx context.Context, id cluster.ShardID, inv *Inventory, reader objects.Reader, use func(*Shard) error) error {
 	dir, err := os.MkdirTemp(s.tmpDir(), "saved")
 	if err != nil {
 		return err
@@ -41,13 +43,13 @@ func (s *Store) WithSaved(ctx context.Context, id cluster.ShardID, inv *Inventor
 		return err
 	}
 	defer private.Close()
-	private.UseBucket(objects, 0)
+	private.UseBucket(reader, 0)
 	im, err := private.Import(id, false)
 	if err != nil {
 		return err
 	}
 	defer im.Close()
-	if err := im.Restore(ctx, inv, objects, false); err != nil {
+	if err := im.Restore(ctx, inv, reader, false); err != nil {
 		return err
 	}
 	sh, err := im.Commit()
@@ -57,9 +59,9 @@ func (s *Store) WithSaved(ctx context.Context, id cluster.ShardID, inv *Inventor
 	return use(sh)
 }
 
-func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects, allLocal bool) error {
+func (im *Import) restore(ctx context.Context, inv *Inventory, from objects.OfShard, allLocal bool) error {
 	im.files = nil
-	im.gaps = []stretch{{0, inv.Position.Index, everything()}}
+	im.gaps = []shardfile.Stretch{{0, inv.Position.Index, shardfile.Everything()}}
 	im.through = inv.Position
 	im.sure = inv.Position
 	if err := im.save(); err != nil {
@@ -73,7 +75,7 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 	if err != nil {
 		return err
 	}
-	var inherited []*file
+	var inherited []*shardfile.File
 	for _, saved := range inv.files {
 		rivals := inherited
 		if saved.inherited {
@@ -88,7 +90,7 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 			inherited = append(inherited, f)
 		}
 	}
-	im.deleted = max(st.deletions.last(), st.moves.DroppedAt)
+	im.deleted = max(st.deletions.Last(), st.moves.DroppedAt)
 	im.deletions = st.deletions
 	im.gaps = nil
 	im.state = new(newPublished(&st, packed))
@@ -96,22 +98,22 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 }
 
 // downloadAll puts the files' objects at objectPath, and returns the state.
-func (im *Import) downloadAll(ctx context.Context, inv *Inventory, from shardObjects, allLocal bool) (packed []byte, err error) {
+func (im *Import) downloadAll(ctx context.Context, inv *Inventory, from objects.OfShard, allLocal bool) (packed []byte, err error) {
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(downloadsAtOnce)
 	downloads.Go(func() (err error) {
-		packed, err = from.downloadState(ctx, inv)
+		packed, err = downloadState(ctx, from, inv)
 		return err
 	})
-	started := map[Object]bool{}
-	start := func(o Object) {
+	started := map[objects.Object]bool{}
+	start := func(o objects.Object) {
 		if !started[o] {
 			started[o] = true
 			downloads.Go(func() error { return im.downloadObject(ctx, from, o) })
 		}
 	}
 	for _, saved := range slices.Backward(inv.files) {
-		if saved.remote && allLocal {
+		if saved.Remote && allLocal {
 			start(saved.samplesObject)
 		}
 		if !saved.onlyCatalog {
@@ -122,10 +124,12 @@ func (im *Import) downloadAll(ctx context.Context, inv *Inventory, from shardObj
 	return packed, err
 }
 
-func (im *Import) objectPath(o Object) string { return filepath.Join(im.dir, o.Name()+partSuffix) }
+func (im *Import) objectPath(o objects.Object) string {
+	return filepath.Join(im.dir, o.Name()+partSuffix)
+}
 
 // downloadObject puts a segment at objectPath, unless all of it is there.
-func (im *Import) downloadObject(ctx context.Context, from shardObjects, o Object) error {
+func (im *Import) downloadObject(ctx context.Context, from objects.OfShard, o objects.Object) error {
 	path := im.objectPath(o)
 	if seg, err := segment.Open(path); err == nil && seg.Size() == o.Size && seg.Verify(path, unpaced) == nil {
 		return nil
@@ -134,14 +138,14 @@ func (im *Import) downloadObject(ctx context.Context, from shardObjects, o Objec
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(from.download(ctx, o, &syncingWriter{file: out}), out.Close()); err == nil {
+	if err = errors.Join(from.Download(ctx, o, &shardfile.SyncingWriter{File: out}), out.Close()); err == nil {
 		err = os.Rename(out.Name(), path)
 	}
 	return errors.Join(err, os.RemoveAll(out.Name()))
 }
 
 // restoreFile makes a file of a download, without the samples that any of some rivals has.
-func (im *Import) restoreFile(ctx context.Context, from shardObjects, saved savedFile, rivals []*file, allLocal bool) (*file, error) {
+func (im *Import) restoreFile(ctx context.Context, from objects.OfShard, saved savedFile, rivals []*shardfile.File, allLocal bool) (*shardfile.File, error) {
 	if saved.onlyCatalog {
 		path, seg, err := im.store.spool(func(out io.Writer) error { return im.store.downloadCatalog(ctx, from, saved, out) })
 		if err != nil {
@@ -151,14 +155,14 @@ func (im *Import) restoreFile(ctx context.Context, from shardObjects, saved save
 		return im.linkRestored(saved, path, seg)
 	}
 	path := im.objectPath(saved.object)
-	seg, err := im.openBlob(path, saved.blob, false)
+	seg, err := im.openBlob(path, saved.Blob, false)
 	if err != nil {
 		return nil, err
 	}
 	var rewrite func(io.Writer) error
-	if known := mayRepeat(rivals, saved.stretch); len(known) > 0 {
-		rewrite = func(out io.Writer) error { return seg.Extract(ctx, out, everything(), known) }
-	} else if saved.remote && allLocal {
+	if known := shardfile.MayRepeat(rivals, saved.Stretch); len(known) > 0 {
+		rewrite = func(out io.Writer) error { return seg.Extract(ctx, out, shardfile.Everything(), known) }
+	} else if saved.Remote && allLocal {
 		samples, err := im.store.openSegment(im.objectPath(saved.samplesObject))
 		if err != nil {
 			return nil, err
@@ -175,8 +179,8 @@ func (im *Import) restoreFile(ctx context.Context, from shardObjects, saved save
 	return im.linkRestored(saved, path, seg)
 }
 
-func (im *Import) linkRestored(saved savedFile, path string, seg *segment.Segment) (*file, error) {
-	f := &file{Segment: seg, number: im.next, level: saved.level, after: saved.after, index: saved.index}
+func (im *Import) linkRestored(saved savedFile, path string, seg *segment.Segment) (*shardfile.File, error) {
+	f := &shardfile.File{Segment: seg, Number: im.next, Level: saved.Level, After: saved.After, Index: saved.Index}
 	im.next++
 	im.unsynced = append(im.unsynced, f)
 	return f, errors.Join(os.RemoveAll(im.path(f)), os.Link(path, im.path(f)))

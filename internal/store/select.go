@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // Labels returns the labels of s. They may be kept.
@@ -18,7 +20,7 @@ func (sh *Shard) Select(dst []Series, ms []*labels.Matcher, mint, maxt int64) ([
 
 // selectMemory calls search under the lock, with mint raised to the floor, unless the range is then empty. It returns that
 // mint, and the files whose catalogs hold the series that are not in memory.
-func (sh *Shard) selectMemory(mint, maxt int64, search func(mint int64)) ([]*file, int64, error) {
+func (sh *Shard) selectMemory(mint, maxt int64, search func(mint int64)) ([]*shardfile.File, int64, error) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	mint = max(mint, sh.floor)

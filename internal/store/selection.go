@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // Selection gives the series that Select would, some at a time, with those of one scrape together. Its memory follows
@@ -56,7 +57,7 @@ type Selection struct {
 
 type catalog struct {
 	segment.Cursor
-	file  *file
+	file  *shardfile.File
 	until int64 // the newest time in this catalog and the older ones
 	// doubtful says that a catalog before it may list a later life, since their stretches do not tell which file is the newer.
 	doubtful bool
@@ -193,12 +194,12 @@ func (sel *Selection) begin() error {
 	for i := 0; i < len(files) && err == nil; i++ {
 		c := catalog{file: files[i]}
 		c.Cursor, err = c.file.Retirees(sel.ms, mint, sel.maxt)
-		err = c.file.wrap(err)
+		err = c.file.Wrap(err)
 		if c.Left() > 0 {
 			until = max(until, c.file.Retired.MaxT)
 			c.until = until
-			c.doubtful = c.file.after < newest
-			newest = max(newest, c.file.index)
+			c.doubtful = c.file.After < newest
+			newest = max(newest, c.file.Index)
 			sel.catalogs = append(sel.catalogs, c)
 		}
 	}
@@ -210,7 +211,7 @@ func (sel *Selection) listMemory(mint int64) {
 	sh := sel.sh
 	sel.mint = mint
 	sel.generation = sh.generation
-	sel.looseFrom = max(sh.deletions.looseFrom(mint, sh.horizon.Time), noSamples+1)
+	sel.looseFrom = max(sh.deletions.LooseFrom(mint, sh.horizon.Time), noSamples+1)
 	if sh.replicas.HasNames() && mint <= sh.localFrom()+dedup.LongestDelay { // A listing may end at a delayed marker that has expired, or is a guess.
 		sel.looseFrom = noSamples + 1
 	}
@@ -288,7 +289,7 @@ func (sel *Selection) readPage() error {
 	}
 	c, p := &sel.catalogs[last], sel.page
 	left := c.Left()
-	err := c.file.wrap(c.Step(p, func() {
+	err := c.file.Wrap(c.Step(p, func() {
 		classed := sel.names != nil && sel.classes.beginPage(p)
 		scrape := -1
 		for _, row := range p.Rows() {

@@ -10,6 +10,8 @@ import (
 
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/change"
+	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // mostInherited files may stand in for one of the shard's own. More would make a restore slow.
@@ -19,7 +21,7 @@ const mostInherited = 16
 // concurrent use.
 type Snapshot struct {
 	Inventory
-	readers     map[Object]io.ReaderAt
+	readers     map[objects.Object]io.ReaderAt
 	moves       widen.State
 	store       *Store
 	packedState []byte
@@ -29,7 +31,7 @@ type Snapshot struct {
 func (s *Snapshot) Moves() widen.State { return s.moves }
 
 // Reader returns the bytes of an object. It returns false for one that only the bucket has.
-func (s *Snapshot) Reader(o Object) (io.ReaderAt, bool) {
+func (s *Snapshot) Reader(o objects.Object) (io.ReaderAt, bool) {
 	r, ok := s.readers[o]
 	return r, ok
 }
@@ -37,11 +39,11 @@ func (s *Snapshot) Reader(o Object) (io.ReaderAt, bool) {
 // pinned is the published checkpoint at one instant.
 type pinned struct {
 	*published
-	files []*file
+	files []*shardfile.File
 	removals
-	deleting  bool           // a later deletion has been applied
-	deletions deletions      // up to the checkpoint
-	history   change.History // which may go beyond it
+	deleting  bool                // a later deletion has been applied
+	deletions shardfile.Deletions // up to the checkpoint
+	history   change.History      // which may go beyond it
 }
 
 // pin leaves out the state's bytes.
@@ -72,8 +74,8 @@ func (sh *Shard) pinLocked() (*pinned, error) {
 	cp := &pinned{published: &p, files: sh.publishedFiles(&p, files), deleting: sh.Deleting()}
 	sh.reading(func() {
 		cp.history = sh.history
-		cp.deletions = slices.DeleteFunc(slices.Clone(sh.deletions), func(d deletion) bool { return d.index > p.position.Index })
-		cp.removals = removals{cp.deletions.last(), sh.moves.DroppedAt, sh.mover.AllPurged(sh.published.position.Index, sh.deletions.last())}
+		cp.deletions = slices.DeleteFunc(slices.Clone(sh.deletions), func(d shardfile.Deletion) bool { return d.Index > p.position.Index })
+		cp.removals = removals{cp.deletions.Last(), sh.moves.DroppedAt, sh.mover.AllPurged(sh.published.position.Index, sh.deletions.Last())}
 	})
 	return cp, nil
 }
@@ -90,16 +92,16 @@ func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
 	if previous.Position.Index > cp.position.Index && cp.history.Holds(previous.Position) {
 		return nil, sh.wrap(ErrOutdated)
 	}
-	s := &Snapshot{Inventory: Inventory{Position: cp.position, Floor: cp.floor, state: objectOf(cp.state), removals: cp.removals}}
-	s.readers = map[Object]io.ReaderAt{s.state: bytes.NewReader(cp.state)}
+	s := &Snapshot{Inventory: Inventory{Position: cp.position, Floor: cp.floor, state: objects.Of(cp.state), removals: cp.removals}}
+	s.readers = map[objects.Object]io.ReaderAt{s.state: bytes.NewReader(cp.state)}
 	s.moves = cp.moves
 	s.store = sh.store
 	s.packedState = cp.state
 	offers := sh.currentOffers(cp.files)
 	for _, o := range offers {
-		s.readers[o.stub.samplesObject()] = o.samples
+		s.readers[o.stub.SamplesObject()] = o.samples
 	}
-	cp.files = slices.DeleteFunc(withOffers(cp.files, offers), func(f *file) bool { return f.newest() < cp.floor })
+	cp.files = slices.DeleteFunc(withOffers(cp.files, offers), func(f *shardfile.File) bool { return f.Newest() < cp.floor })
 	own, inherited := cp.choose(previous)
 	s.files = inherited
 	for _, f := range own {
@@ -108,12 +110,12 @@ func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
 			sh.store.scrubs.request(&sh.wantsScrub)
 		}
 		if err != nil {
-			return nil, sh.wrap(f.wrap(err))
+			return nil, sh.wrap(f.Wrap(err))
 		}
 		s.files = append(s.files, saved)
 		s.readers[saved.object] = f
 	}
-	slices.SortStableFunc(s.files, func(a, b savedFile) int { return a.compare(b.stretch) })
+	slices.SortStableFunc(s.files, func(a, b savedFile) int { return a.Compare(b.Stretch) })
 	return s, nil
 }
 
@@ -122,23 +124,23 @@ func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
 // The earlier files hold every entry up to their position. So an own file is needed only if it has later entries, or shares
 // entries with an earlier file that is left out. An earlier file is left out if it no longer holds, or if all the own files that
 // share its entries are in.
-func (cp *pinned) choose(previous *Inventory) (own []*file, inherited []savedFile) {
+func (cp *pinned) choose(previous *Inventory) (own []*shardfile.File, inherited []savedFile) {
 	if !cp.continues(previous) {
 		return cp.files, nil
 	}
 	var usable, outdated []savedFile
 	for _, saved := range previous.files {
 		switch {
-		case slices.ContainsFunc(cp.files, saved.same) || saved.newest() < cp.floor:
+		case slices.ContainsFunc(cp.files, saved.Same) || saved.Newest() < cp.floor:
 		case cp.outdates(saved, previous.Position.Index) || cp.meetsRemote(saved):
 			outdated = append(outdated, saved)
 		default:
 			usable = append(usable, saved)
 		}
 	}
-	var spared []*file
+	var spared []*shardfile.File
 	for _, f := range cp.files {
-		isNew := f.index > previous.Position.Index
+		isNew := f.Index > previous.Position.Index
 		standIns := countSharing(usable, f)
 		hasStandIns := standIns > 0 && standIns <= mostInherited && countSharing(outdated, f) == 0
 		if isNew || !hasStandIns || previous.find(f) != nil {
@@ -148,7 +150,7 @@ func (cp *pinned) choose(previous *Inventory) (own []*file, inherited []savedFil
 		}
 	}
 	for _, saved := range usable {
-		if slices.ContainsFunc(spared, func(f *file) bool { return saved.sharesEntries(f.holding().stretch) }) {
+		if slices.ContainsFunc(spared, func(f *shardfile.File) bool { return saved.SharesEntries(f.Holding().Stretch) }) {
 			saved.inherited = true
 			inherited = append(inherited, saved)
 		}
@@ -164,17 +166,17 @@ func (cp *pinned) continues(previous *Inventory) bool {
 
 // outdates reports whether a deletion after an index may have changed what a saved file has.
 func (cp *pinned) outdates(saved savedFile, since uint64) bool {
-	return slices.ContainsFunc(cp.deletions, func(d deletion) bool { return d.index > since && d.touches(saved.Extent) })
+	return slices.ContainsFunc(cp.deletions, func(d shardfile.Deletion) bool { return d.Index > since && d.Touches(saved.Extent) })
 }
 
 // meetsRemote reports whether a saved file is remote, or shares entries with one that is. A restore could not take out what they repeat.
 func (cp *pinned) meetsRemote(saved savedFile) bool {
-	return saved.remote || slices.ContainsFunc(cp.files, func(f *file) bool { return f.Remote() && saved.sharesEntries(f.holding().stretch) })
+	return saved.Remote || slices.ContainsFunc(cp.files, func(f *shardfile.File) bool { return f.Remote() && saved.SharesEntries(f.Holding().Stretch) })
 }
 
-func countSharing(files []savedFile, f *file) (n int) {
+func countSharing(files []savedFile, f *shardfile.File) (n int) {
 	for _, saved := range files {
-		if saved.sharesEntries(f.holding().stretch) {
+		if saved.SharesEntries(f.Holding().Stretch) {
 			n++
 		}
 	}
@@ -182,27 +184,27 @@ func countSharing(files []savedFile, f *file) (n int) {
 }
 
 // find returns the inventory's copy of a file, or nil.
-func (inv *Inventory) find(f *file) *savedFile {
-	if i := slices.IndexFunc(inv.files, func(saved savedFile) bool { return saved.same(f) }); i >= 0 {
+func (inv *Inventory) find(f *shardfile.File) *savedFile {
+	if i := slices.IndexFunc(inv.files, func(saved savedFile) bool { return saved.Same(f) }); i >= 0 {
 		return &inv.files[i]
 	}
 	return nil
 }
 
 // describe reads the whole file, unless it has been described before or the inventory has it.
-func (inv *Inventory) describe(f *file) (savedFile, error) {
-	saved := savedFile{holding: f.holding(), samples: f.Samples, samplesObject: f.samplesObject()}
+func (inv *Inventory) describe(f *shardfile.File) (savedFile, error) {
+	saved := savedFile{Holding: f.Holding(), samples: f.Samples, samplesObject: f.SamplesObject()}
 	if earlier := inv.find(f); earlier != nil {
 		saved.object = earlier.object
 		return saved, nil
 	}
-	if f.object.Load() == nil {
+	if f.Saved.Load() == nil {
 		hash := sha256.New()
 		if err := f.CopyChecked(hash); err != nil {
 			return saved, err
 		}
-		f.object.Store(&Object{[sha256.Size]byte(hash.Sum(nil)), f.Size()})
+		f.Saved.Store(&objects.Object{[sha256.Size]byte(hash.Sum(nil)), f.Size()})
 	}
-	saved.object = *f.object.Load()
+	saved.object = *f.Saved.Load()
 	return saved, nil
 }

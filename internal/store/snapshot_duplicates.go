@@ -8,7 +8,9 @@ import (
 	"slices"
 	"sync"
 
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // Some small parts of a snapshot are needed to make sense of all the others. The state has the labels of the live series and
@@ -22,13 +24,13 @@ const duplicateMark = "\x00"
 func (s *Snapshot) AddDuplicates(previous *Inventory) error {
 	if s.state.Size > 0 {
 		data := slices.Concat([]byte(duplicateMark), s.packedState)
-		s.stateDuplicate = objectOf(data)
+		s.stateDuplicate = objects.Of(data)
 		s.readers[s.stateDuplicate] = bytes.NewReader(data)
 	}
 	previous = cmp.Or(previous, new(Inventory))
 	for i := range s.files {
 		saved := &s.files[i]
-		f, isOwn := s.readers[saved.object].(*file)
+		f, isOwn := s.readers[saved.object].(*shardfile.File)
 		if !isOwn || f.Retired.MinT > f.Retired.MaxT {
 			continue
 		}
@@ -37,14 +39,14 @@ func (s *Snapshot) AddDuplicates(previous *Inventory) error {
 			saved.catalog = earlier.catalog
 		}
 		if saved.catalog.Size == 0 {
-			if f.catalog.Load() == nil {
+			if f.SavedCatalog.Load() == nil {
 				data, err := pack()
 				if err != nil {
-					return f.wrap(err)
+					return f.Wrap(err)
 				}
-				f.catalog.Store(new(objectOf(data)))
+				f.SavedCatalog.Store(new(objects.Of(data)))
 			}
-			saved.catalog = *f.catalog.Load()
+			saved.catalog = *f.SavedCatalog.Load()
 		}
 		s.readers[saved.catalog] = lazyBytes(sync.OnceValues(pack))
 	}
@@ -52,7 +54,7 @@ func (s *Snapshot) AddDuplicates(previous *Inventory) error {
 }
 
 // Duplicates returns the objects that AddDuplicates has added, each once.
-func (inv *Inventory) Duplicates() (all []Object) {
+func (inv *Inventory) Duplicates() (all []objects.Object) {
 	for _, f := range inv.files {
 		if f.catalog.Size > 0 && !slices.Contains(all, f.catalog) {
 			all = append(all, f.catalog)
@@ -77,14 +79,14 @@ func (l lazyBytes) ReadAt(p []byte, offset int64) (int, error) {
 
 // writeCatalog writes a segment with the retired series of another, and no samples.
 func writeCatalog(out io.Writer, from *segment.Segment) error {
-	listings, err := from.Listings(allTimes())
+	listings, err := from.Listings(segment.AllTimes())
 	if err != nil {
 		return err
 	}
 	return segment.NewWriter(out).Finish(listings)
 }
 
-func (s *Store) packCatalog(f *file) ([]byte, error) {
+func (s *Store) packCatalog(f *shardfile.File) ([]byte, error) {
 	var catalog bytes.Buffer
 	if err := writeCatalog(&catalog, f.Segment); err != nil {
 		return nil, err
@@ -93,39 +95,39 @@ func (s *Store) packCatalog(f *file) ([]byte, error) {
 }
 
 // downloadDuplicate returns the bytes after the mark.
-func (b shardObjects) downloadDuplicate(ctx context.Context, o Object) ([]byte, error) {
+func downloadDuplicate(ctx context.Context, b objects.OfShard, o objects.Object) ([]byte, error) {
 	var data bytes.Buffer
-	err := b.download(ctx, o, &data)
+	err := b.Download(ctx, o, &data)
 	return bytes.TrimPrefix(data.Bytes(), []byte(duplicateMark)), err
 }
 
 // downloadState returns an inventory's state from either of its objects. If both are lost, the error names the first.
-func (b shardObjects) downloadState(ctx context.Context, inv *Inventory) ([]byte, error) {
+func downloadState(ctx context.Context, b objects.OfShard, inv *Inventory) ([]byte, error) {
 	if inv.state.Size == 0 {
 		return nil, nil
 	}
 	var packed bytes.Buffer
-	err := b.download(ctx, inv.state, &packed)
-	if !isLasting(err) || inv.stateDuplicate.Size == 0 {
+	err := b.Download(ctx, inv.state, &packed)
+	if !objects.IsLasting(err) || inv.stateDuplicate.Size == 0 {
 		return packed.Bytes(), err
 	}
-	data, again := b.downloadDuplicate(ctx, inv.stateDuplicate)
-	if isLasting(again) {
+	data, again := downloadDuplicate(ctx, b, inv.stateDuplicate)
+	if objects.IsLasting(again) {
 		return nil, err
 	}
 	return data, again
 }
 
 // downloadCatalog writes the catalog of a file whose samples are given up, from its stub or else from the duplicate.
-func (s *Store) downloadCatalog(ctx context.Context, from shardObjects, saved savedFile, out io.Writer) error {
+func (s *Store) downloadCatalog(ctx context.Context, from objects.OfShard, saved savedFile, out io.Writer) error {
 	if saved.object.Size > 0 {
-		stub, err := s.spoolUnnamed(func(out io.Writer) error { return from.download(ctx, saved.object, out) })
+		stub, err := s.spoolUnnamed(func(out io.Writer) error { return from.Download(ctx, saved.object, out) })
 		if err != nil {
 			return err
 		}
 		return writeCatalog(out, stub)
 	}
-	packed, err := from.downloadDuplicate(ctx, saved.catalog)
+	packed, err := downloadDuplicate(ctx, from, saved.catalog)
 	if err != nil {
 		return err
 	}
@@ -137,22 +139,22 @@ func (s *Store) downloadCatalog(ctx context.Context, from shardObjects, saved sa
 }
 
 // Salvage is Without, but keeps the file's catalog as long as some other object has that.
-func (inv *Inventory) Salvage(o Object) (_ *Inventory, isFile bool) {
+func (inv *Inventory) Salvage(o objects.Object) (_ *Inventory, isFile bool) {
 	rest := *inv
 	rest.files = nil
 	for _, f := range inv.files {
 		before := f
 		if f.catalog == o {
-			f.catalog = Object{}
+			f.catalog = objects.Object{}
 		}
 		if f.object == o || f.samplesObject == o {
 			f.onlyCatalog = true
-			f.remote = false
-			f.samplesObject = Object{}
+			f.Remote = false
+			f.samplesObject = objects.Object{}
 			f.samples = 0
 		}
 		if f.object == o {
-			f.object = Object{}
+			f.object = objects.Object{}
 		}
 		isFile = isFile || f != before
 		if f.object.Size+f.catalog.Size > 0 {
@@ -163,7 +165,7 @@ func (inv *Inventory) Salvage(o Object) (_ *Inventory, isFile bool) {
 }
 
 // IsLastCatalog reports whether an object has the only copy of a catalog.
-func (inv *Inventory) IsLastCatalog(o Object) bool {
+func (inv *Inventory) IsLastCatalog(o objects.Object) bool {
 	return slices.ContainsFunc(inv.files, func(f savedFile) bool {
 		isLast := (f.object == o && f.catalog.Size == 0) || (f.catalog == o && f.object.Size == 0)
 		return isLast && f.Retired.MinT <= f.Retired.MaxT

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -132,7 +133,7 @@ func TestRestoreNamesADamagedObjectAndResumes(t *testing.T) {
 	for _, bad := range [][]byte{nil, whole[:100], flipped} {
 		bucket.Put(oldest, bad)
 		_, err := restoreShard(t.Context(), to, bucket)
-		require.ErrorIs(t, err, store.ErrBucket)
+		require.ErrorIs(t, err, objects.ErrBucket)
 		require.ErrorContains(t, err, oldest.Name())
 	}
 	bucket.Put(oldest, whole)

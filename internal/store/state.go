@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -111,7 +112,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateFamilies.Append(dst, st.families.append)
 	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
 	dst = statePlaces.AppendLarge(dst, len(st.series), st.appendPlaces)
-	dst = stateDeletions.Append(dst, st.deletions.append)
+	dst = stateDeletions.Append(dst, st.deletions.Append)
 	dst = statePairs.Append(dst, st.legacy.Append)
 	dst = stateReplicas.AppendBytes(dst, st.encodedReplicas)
 	dst = stateWriters.AppendBytes(dst, st.encodedWriters)
@@ -166,7 +167,7 @@ func decodeSections(sections []byte) (st state, places []head.Place, err error) 
 		case statePlaces:
 			places = st.readPlaces(r)
 		case stateDeletions:
-			st.deletions = readDeletions(r)
+			st.deletions = shardfile.ReadDeletions(r)
 		case stateRegisters:
 			st.registers = register.ReadTable(r)
 		case stateExemplars:

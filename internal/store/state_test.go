@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func FuzzApply(f *testing.F) {
 		require.NoError(t, err)
 		seg, err := c.packInMemory()
 		require.NoError(t, err)
-		sh.release(c, &file{Segment: seg})
+		sh.release(c, &shardfile.File{Segment: seg})
 		require.NoError(t, sh.Apply(cluster.Position{Index: 2}, entry, nil))
 	})
 }

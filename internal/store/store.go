@@ -23,7 +23,9 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/moves"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/pairs"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -83,7 +85,7 @@ type Store struct {
 	findings                 findings
 
 	bucket      atomic.Pointer[bucket] // or nil
-	fetcher     *fetcher
+	fetcher     *objects.Fetcher
 	hasHorizons atomic.Bool // some shard has had one
 	// offloadBytes is the memory that workspaces have reserved.
 	offloadBytes    atomic.Int64
@@ -110,7 +112,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64),
 	}
-	s.maxOffloadBytes = cmp.Or(opts.MaxOffloadBytes, maxFileBytes)
+	s.maxOffloadBytes = cmp.Or(opts.MaxOffloadBytes, shardfile.MaxBytes)
 	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)
 	s.exemplarShare.budget = cmp.Or(opts.MaxExemplarBytes, math.MaxInt64)
 	if opts.SyncDir != nil {
@@ -125,9 +127,9 @@ func Open(dir string, opts Options) (*Store, error) {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	s.tmpDir()
-	s.fetcher = newFetcher(s, opts)
-	s.register(promauto.With(opts.Registerer))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.fetcher = objects.NewFetcher(s.ctx, objects.Options{CacheBytes: opts.CacheBytes, Dir: s.tmpDir, Spare: s.spareBytes, Waiting: opts.Waiting, Registerer: opts.Registerer})
+	s.register(promauto.With(opts.Registerer))
 	for range compactors {
 		s.workers.Go(s.compactLoop)
 	}
@@ -164,7 +166,7 @@ func (s *Store) Close() error {
 		s.closeShard(sh.id)
 	}
 	s.workers.Wait()
-	s.fetcher.cache.Close()
+	s.fetcher.Close()
 	return nil
 }
 

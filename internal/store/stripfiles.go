@@ -6,6 +6,7 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/tile"
 )
 
@@ -32,17 +33,17 @@ func (r *StripReader) seekFirstLanes() error {
 		finder.Known = slices.Grow(finder.Known[:0], len(r.views))[:len(r.views)]
 		for i := range r.views {
 			switch e, lanes := &r.entries[k][i], r.views[i].filed; {
-			case !e.settles(lanes):
+			case !e.Settles(lanes):
 				finder.Known[i] = 0
-			case e.present&lanes == 0:
+			case e.Present&lanes == 0:
 				finder.Known[i] = segment.Needless
 			default:
-				finder.Known[i] = e.at
+				finder.Known[i] = e.At
 			}
 		}
 	}
 	k, err := r.search.Run(r.seeking, r.sought)
-	return r.inRange[k].wrap(err)
+	return r.inRange[k].Wrap(err)
 }
 
 // mostPrefetched tiles fit the first-level cache.
@@ -52,11 +53,11 @@ const mostPrefetched = 12
 type fileRead struct {
 	*StripReader
 	view *stripView
-	file *file
+	file *shardfile.File
 	rest lane.Mask // the lanes that the file may have, and that have not been found
 
-	recalled bool       // the index has said that they are all in one place
-	entry    stripEntry // for the index, otherwise
+	recalled bool                 // the index has said that they are all in one place
+	entry    shardfile.StripEntry // for the index, otherwise
 
 	firstSection int // of this file
 	timelines    int
@@ -66,9 +67,9 @@ type fileRead struct {
 func (r *StripReader) addFile(k, i int) error {
 	v := &r.views[i]
 	f := fileRead{StripReader: r, view: v, file: r.inRange[k], firstSection: len(r.sections)}
-	if e := r.entries[k][i]; e.settles(v.filed) {
+	if e := r.entries[k][i]; e.Settles(v.filed) {
 		f.recalled = true
-		f.rest = e.present & v.filed
+		f.rest = e.Present & v.filed
 		if f.rest == 0 {
 			return nil
 		}
@@ -85,7 +86,7 @@ func (r *StripReader) addFile(k, i int) error {
 			return err
 		}
 	}
-	f.entry.absent = v.filed &^ f.rest
+	f.entry.Absent = v.filed &^ f.rest
 	if first := v.filed.First(); f.rest.Has(first) {
 		if err := f.addLane(&r.finders[k], i, first); err != nil {
 			return err
@@ -101,7 +102,7 @@ func (r *StripReader) addFile(k, i int) error {
 		}
 	}
 	if v.id != (StripID{}) && k >= r.firstIndexed && !f.file.Remote() {
-		f.file.strips.add(v.id, f.entry)
+		f.file.Strips.Add(v.id, f.entry)
 	}
 	return nil
 }
@@ -125,9 +126,9 @@ func (f *fileRead) skipDeleted() error {
 
 // learn notes that a finder has found some lanes where the index can tell of them. It has room for only the first such place.
 func (f *fileRead) learn(at uint32, lanes lane.Mask) {
-	if f.entry.present == 0 {
-		f.entry.at = at
-		f.entry.present = lanes
+	if f.entry.Present == 0 {
+		f.entry.At = at
+		f.entry.Present = lanes
 	}
 }
 
@@ -142,7 +143,7 @@ func (f *fileRead) addLane(finder *segment.Finder, i, l int) (err error) {
 	switch {
 	case !finder.Has(i):
 		f.rest &^= lane.Only(l)
-		f.entry.absent |= lane.Only(l)
+		f.entry.Absent |= lane.Only(l)
 		return nil
 	case finder.InStrip(i):
 		if _, err := finder.OpenStrip(&f.strip, i, key); err != nil {

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/tile"
 )
 
@@ -42,13 +43,13 @@ type StripReader struct {
 	MarkedFrom, MarkedTo int32
 
 	in           Range
-	files        []*file
-	inRange      []*file
-	finders      []segment.Finder         // parallel to inRange, as are seeking and spares
-	seeking      []*segment.Finder        // for the first lane of each strip in the view
-	spares       []segment.Finder         // for lanes that are elsewhere
-	entries      [][viewStrips]stripEntry // by file in range, and by view
-	firstIndexed int                      // of the files in range
+	files        []*shardfile.File
+	inRange      []*shardfile.File
+	finders      []segment.Finder                   // parallel to inRange, as are seeking and spares
+	seeking      []*segment.Finder                  // for the first lane of each strip in the view
+	spares       []segment.Finder                   // for lanes that are elsewhere
+	entries      [][viewStrips]shardfile.StripEntry // by file in range, and by view
+	firstIndexed int                                // of the files in range
 	search       segment.Search
 	sought       []segment.Sought
 	views        []stripView
@@ -85,7 +86,7 @@ type section struct {
 
 // origin is equal for sections that have the same times. It is zero for a table.
 type origin struct {
-	file     *file
+	file     *shardfile.File
 	timeline int
 	span     int
 	thin     bool // only its first and its last time are true
@@ -124,7 +125,7 @@ func (r *StripReader) release() {
 	clear(r.parts[:cap(r.parts)])
 }
 
-func (r *StripReader) useFiles(files []*file, in Range) {
+func (r *StripReader) useFiles(files []*shardfile.File, in Range) {
 	if r.in == in && slices.Equal(r.files, files) {
 		return
 	}
@@ -144,7 +145,7 @@ func (r *StripReader) useFiles(files []*file, in Range) {
 		if f.Overlaps(in.MinT, in.MaxT) {
 			r.inRange = append(r.inRange, f)
 		}
-		if i < len(files)-indexedFiles {
+		if i < len(files)-shardfile.IndexedFiles {
 			r.firstIndexed = len(r.inRange)
 		}
 	}
@@ -177,7 +178,7 @@ func (r *StripReader) open(i int) error {
 			r.spares[k].Unpin()
 		}
 		if err := r.addFile(k, i); err != nil {
-			return r.inRange[k].wrap(err)
+			return r.inRange[k].Wrap(err)
 		}
 	}
 	for k := v.tables.to - 1; k >= v.tables.from; k-- {
@@ -278,4 +279,45 @@ func (r *StripReader) Count() (series, samples int64) {
 		samples += int64((r.Mask &^ absent).Len())
 	}
 	return int64(some.Len()), samples
+}
+
+// recall looks up the strips of the view that need files.
+func (r *StripReader) recall() {
+	for k, f := range r.inRange {
+		entries := r.entries[k][:len(r.views)]
+		clear(entries)
+		if k < r.firstIndexed {
+			continue
+		}
+		f.Strips.RLock()
+		prefetchEntries(&f.Strips, r.views)
+		for _, u := range r.unsought {
+			if id := r.views[u.view].id; id != (StripID{}) {
+				entries[u.view] = f.Strips.GetLocked(id)
+			}
+		}
+		f.Strips.RUnlock()
+	}
+}
+
+// recalls reports whether every file's index settles some lanes of a view.
+func (r *StripReader) recalls(view int, lanes lane.Mask) bool {
+	for k := range r.inRange {
+		if !r.entries[k][view].Settles(lanes) {
+			return false
+		}
+	}
+	return true
+}
+
+// prefetchEntries needs the index's lock.
+func prefetchEntries(x *shardfile.StripIndex, views []stripView) {
+	var room [viewStrips]uintptr
+	lines := room[:0]
+	for i := range views {
+		if line, ok := x.AddressLocked(views[i].id); ok {
+			lines = append(lines, line)
+		}
+	}
+	lane.Prefetch(lines)
 }

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -88,37 +89,13 @@ func (sh *Shard) HasSeriesOf(id tenant.ID) (bool, error) {
 	return len(metrics.found) > 0, err
 }
 
-// The values of file.tenancy.
-const (
-	unknownTenancy = iota
-	onlyDefault
-	otherTenants
-)
-
-// hasOnlyDefault reports whether all of the file's retired series are the default tenant's.
-func (f *file) hasOnlyDefault() (bool, error) {
-	if f.tenancy.Load() == unknownTenancy {
-		found := uint32(onlyDefault)
-		_, err := f.Values(segment.NameLabel, nil, f.Retired, func(name string) {
-			if tenant.IsReserved(name) {
-				found = otherTenants
-			}
-		})
-		if err != nil {
-			return false, err
-		}
-		f.tenancy.Store(found)
-	}
-	return f.tenancy.Load() == onlyDefault, nil
-}
-
 // valuesOfTenant is Values. It does not let a tenant's boundary turn a read of the label index into one of every page.
-func (f *file) valuesOfTenant(label string, ms []*labels.Matcher, in segment.Range, visit func(string)) (complete bool, _ error) {
+func valuesOfTenant(f *shardfile.File, label string, ms []*labels.Matcher, in segment.Range, visit func(string)) (complete bool, _ error) {
 	id, rest, bounded := cutBoundary(ms)
 	if !bounded || (label == segment.NameLabel && !slices.ContainsFunc(rest, notOnName)) {
 		return f.Values(label, ms, in, visit)
 	}
-	isDefaults, err := f.hasOnlyDefault()
+	isDefaults, err := f.HasOnlyDefault()
 	if err != nil || (isDefaults && id != tenant.Default) {
 		return false, err
 	}
@@ -158,13 +135,13 @@ func (sh *Shard) noteDeleter(pos cluster.Position, d *batch.Deletion) {
 		return
 	}
 	if !sh.knowsDeleter() || sh.deleter.id != id {
-		sh.deleter = deleter{id: id, after: sh.deletions.lastSeen()}
+		sh.deleter = deleter{id: id, after: sh.deletions.LastSeen()}
 	}
 	sh.deleter.upTo = pos
 }
 
 func (sh *Shard) knowsDeleter() bool {
-	last := sh.deletions.lastSeen()
+	last := sh.deletions.LastSeen()
 	return last != 0 && sh.deleter.upTo.Index == last && sh.history.Holds(sh.deleter.upTo)
 }
 
@@ -173,5 +150,5 @@ func (sh *Shard) lastDeletionFor(metric string) uint64 {
 	if metric != "" && sh.knowsDeleter() && tenant.OfMetric(metric) != sh.deleter.id {
 		return sh.deleter.after
 	}
-	return sh.deletions.lastSeen()
+	return sh.deletions.LastSeen()
 }

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 )
 
 // The packages of the features see a shard through interfaces of their own, which name a series by slot or key. The types here
@@ -104,7 +105,7 @@ func (sh *Shard) readUnderLock(s *series, key segment.Key, mint, maxt int64) *Sa
 		files, err = sh.readMemory(s, mint, maxt, found)
 	}
 	if err == nil {
-		err = loadFiles(files, key, mint, maxt, found)
+		err = shardfile.Load(files, key, mint, maxt, found)
 	}
 	if err != nil {
 		sh.err = cmp.Or(sh.err, err)

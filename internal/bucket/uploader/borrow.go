@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 // If the bucket loses the object of a remote file, some replica may not have given those samples up yet. The primary borrows a
@@ -70,12 +71,12 @@ func (j job) borrow(ctx context.Context, from cluster.Member) error {
 	return err
 }
 
-// lender is the store.Objects of a borrowed snapshot.
+// lender is the objects.Reader of a borrowed snapshot.
 type lender struct {
 	pool    *rpc.Pool
 	address string
-	bucket  store.Objects
-	remote  []store.Object // which only the bucket has
+	bucket  objects.Reader
+	remote  []objects.Object // which only the bucket has
 }
 
 func (l lender) call(ctx context.Context, method rpc.Method, ask any) ([]byte, error) {
@@ -85,7 +86,7 @@ func (l lender) call(ctx context.Context, method rpc.Method, ask any) ([]byte, e
 	return body, err
 }
 
-func (l lender) Open(ctx context.Context, id cluster.ShardID, o store.Object, offset, length int64) (io.ReadCloser, error) {
+func (l lender) Open(ctx context.Context, id cluster.ShardID, o objects.Object, offset, length int64) (io.ReadCloser, error) {
 	if slices.Contains(l.remote, o) {
 		return l.bucket.Open(ctx, id, o, offset, length)
 	}
@@ -137,7 +138,7 @@ func (u *Uploader) serveLent(_ context.Context, ask controlapi.AskLent, _ []byte
 	u.locked(func() {
 		if l, ok := u.loans[ask.Shard]; ok {
 			l.expiry.Reset(loanTimeout)
-			content, _ = l.snapshot.Reader(store.Object{Hash: ask.Hash, Size: ask.Size})
+			content, _ = l.snapshot.Reader(objects.Object{Hash: ask.Hash, Size: ask.Size})
 		}
 	})
 	if content == nil || ask.Offset < 0 || ask.Offset > ask.Size {

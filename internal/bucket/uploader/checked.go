@@ -6,19 +6,19 @@ import (
 	"hash"
 	"io"
 
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 // checkedReader withholds an object's last bytes unless all of them have its hash. A file may have been damaged since it was hashed.
 type checkedReader struct {
 	from   io.Reader
 	whose  string // such as "the local"
-	object store.Object
+	object objects.Object
 	hash   hash.Hash
 	left   int64
 }
 
-func newCheckedReader(r io.Reader, o store.Object, whose string) io.Reader {
+func newCheckedReader(r io.Reader, o objects.Object, whose string) io.Reader {
 	return &checkedReader{r, whose, o, sha256.New(), o.Size}
 }
 

@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 // A shard builds on a head only if it descends from that head, and replaces any other only on an operator's word.
@@ -72,7 +73,7 @@ func (j job) recoverDropped(ctx context.Context, head *chain.Manifest) {
 			}
 		}
 		err = j.copy.Recover(ctx, inv)
-		if errors.Is(err, store.ErrTooFew) && !errors.Is(err, store.ErrBucket) {
+		if errors.Is(err, store.ErrTooFew) && !errors.Is(err, objects.ErrBucket) {
 			j.shard.hopeless = attempt
 		}
 		return err

@@ -11,7 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 // A remote file's object is in the bucket that the cluster had when the samples left the nodes. So whatever the present bucket lacks
@@ -20,13 +20,13 @@ import (
 // formerTimeout keeps a former bucket that hangs from passing for an outage of the present one.
 const formerTimeout = 5 * time.Second
 
-// ownObjects is the store.Objects of all the buckets that the cluster has had.
+// ownObjects is the objects.Reader of all the buckets that the cluster has had.
 type ownObjects struct {
 	u     *Uploader
 	first *place
 }
 
-func (b ownObjects) Open(ctx context.Context, id cluster.ShardID, o store.Object, offset, length int64) (io.ReadCloser, error) {
+func (b ownObjects) Open(ctx context.Context, id cluster.ShardID, o objects.Object, offset, length int64) (io.ReadCloser, error) {
 	r, err := b.first.Open(ctx, id, o, offset, length)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return r, err
@@ -42,7 +42,7 @@ func (b ownObjects) Open(ctx context.Context, id cluster.ShardID, o store.Object
 	return nil, err
 }
 
-// ForgetKeys implements store.KeyCache.
+// ForgetKeys implements objects.KeyCache.
 func (b ownObjects) ForgetKeys(id cluster.ShardID) { b.first.learn(id, nil) }
 
 // listOthers returns which of the cluster's buckets, apart from some, has each object of a shard. One that fails is passed over,
@@ -76,7 +76,7 @@ type spareObjects struct {
 	tried map[string][]*place // by name; the last is the one to read
 }
 
-func (s spareObjects) Open(ctx context.Context, id cluster.ShardID, o store.Object, offset, length int64) (io.ReadCloser, error) {
+func (s spareObjects) Open(ctx context.Context, id cluster.ShardID, o objects.Object, offset, length int64) (io.ReadCloser, error) {
 	if tried := s.tried[o.Name()]; tried != nil {
 		return tried[len(tried)-1].Open(ctx, id, o, offset, length)
 	}
@@ -84,11 +84,11 @@ func (s spareObjects) Open(ctx context.Context, id cluster.ShardID, o store.Obje
 }
 
 // loadFromAny loads a shard after a loss. An object counts as missing or damaged only if no bucket has a sound copy.
-func (u *Uploader) loadFromAny(ctx context.Context, first *place, id cluster.ShardID, load func(store.Objects) error) error {
+func (u *Uploader) loadFromAny(ctx context.Context, first *place, id cluster.ShardID, load func(objects.Reader) error) error {
 	objects := spareObjects{ownObjects{u, first}, map[string][]*place{}}
 	for {
 		err := load(objects)
-		bad, ok := errors.AsType[*store.ObjectError](err)
+		bad, ok := errors.AsType[*objects.Error](err)
 		if !ok || !bad.Lasting() {
 			return err
 		}
@@ -102,7 +102,7 @@ func (u *Uploader) loadFromAny(ctx context.Context, first *place, id cluster.Sha
 }
 
 // content returns an object's bytes. The download begins at the first read, and ends with ctx.
-func (p *place) content(ctx context.Context, id cluster.ShardID, o store.Object) io.Reader {
+func (p *place) content(ctx context.Context, id cluster.ShardID, o objects.Object) io.Reader {
 	return newCheckedReader(lazyReader(sync.OnceValues(func() (io.Reader, error) {
 		r, err := p.Open(ctx, id, o, 0, o.Size)
 		if err == nil {

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/host"
 )
@@ -72,12 +73,12 @@ func (b *buckets) save(grids []*cluster.Grid, dirs ...string) cluster.Position {
 
 // load returns the position that the shard goes on from after a loss.
 func (b *buckets) load() (from cluster.Position, _ error) {
-	err := b.u.Seed(b.t.Context(), host.Seeding{Map: b.m, Progress: func(int) {}, Load: func(inv *store.Inventory, objects store.Objects, allLocal bool) error {
+	err := b.u.Seed(b.t.Context(), host.Seeding{Map: b.m, Progress: func(int) {}, Load: func(inv *store.Inventory, from objects.Reader, allLocal bool) error {
 		im, err := storetest.NewStore(b.t).Import(0, false)
 		require.NoError(b.t, err)
 		defer im.Close()
 		from = inv.Position
-		return im.Restore(b.t.Context(), inv, objects, allLocal)
+		return im.Restore(b.t.Context(), inv, from, allLocal)
 	}})
 	return from, err
 }

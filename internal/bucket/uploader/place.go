@@ -15,13 +15,13 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 // stallTimeout ends a request that has moved no byte for so long.
 const stallTimeout = time.Minute
 
-// place is one prefix of a bucket. It implements store.Objects, which knows objects only by their hashes.
+// place is one prefix of a bucket. It implements objects.Reader, which knows objects only by their hashes.
 type place struct {
 	object.Store
 	url      string
@@ -59,7 +59,7 @@ func (p *place) learn(id cluster.ShardID, refs []chain.Ref) map[string]chain.Ref
 	return byName
 }
 
-func (p *place) Open(ctx context.Context, id cluster.ShardID, o store.Object, offset, length int64) (io.ReadCloser, error) {
+func (p *place) Open(ctx context.Context, id cluster.ShardID, o objects.Object, offset, length int64) (io.ReadCloser, error) {
 	p.mu.Lock()
 	ref, known := p.refs[id][o.Name()]
 	p.mu.Unlock()

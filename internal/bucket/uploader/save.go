@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 const (
@@ -223,9 +224,9 @@ func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
 		d.ReadBackFrom = j.place.url
 	}
 	d.Duplicates = len(s.Duplicates())
-	objects := map[string]store.Object{}
+	byName := map[string]objects.Object{}
 	for _, o := range s.Objects() {
-		objects[o.Name()] = o
+		byName[o.Name()] = o
 		d.Objects = append(d.Objects, chain.Ref{Name: o.Name(), Size: o.Size})
 	}
 	former := sync.OnceValue(func() map[string]*place { return j.u.listOthers(ctx, j.shard.id, j.place) })
@@ -233,12 +234,12 @@ func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
 	isSound := map[string]func() bool{}
 	for _, ref := range d.Lost {
 		isSound[ref.Name] = sync.OnceValue(func() bool {
-			n, err := io.Copy(io.Discard, former()[ref.Name].content(ctx, j.shard.id, objects[ref.Name]))
+			n, err := io.Copy(io.Discard, former()[ref.Name].content(ctx, j.shard.id, byName[ref.Name]))
 			return err == nil && n == ref.Size
 		})
 	}
 	d.Content = func(ref chain.Ref) io.Reader {
-		o := objects[ref.Name]
+		o := byName[ref.Name]
 		if r, ok := s.Reader(o); ok {
 			return newCheckedReader(io.NewSectionReader(r, 0, o.Size), o, "the local")
 		}

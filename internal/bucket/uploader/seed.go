@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/host"
 )
@@ -129,21 +130,21 @@ func (u *Uploader) acceptEmptyBucket(ctx context.Context, m *cluster.Map) error 
 }
 
 // requireStored looks for the objects that a load leaves in the bucket unread.
-func requireStored(ctx context.Context, p *place, id cluster.ShardID, objects []store.Object) error {
-	if len(objects) == 0 {
+func requireStored(ctx context.Context, p *place, id cluster.ShardID, all []objects.Object) error {
+	if len(all) == 0 {
 		return nil
 	}
 	stored, err := p.list(ctx, id)
 	if err != nil {
 		return err
 	}
-	for _, o := range objects {
+	for _, o := range all {
 		ref, found := stored[o.Name()]
 		if !found {
-			return &store.ObjectError{Object: o, Cause: fs.ErrNotExist}
+			return &objects.Error{Object: o, Cause: fs.ErrNotExist}
 		}
 		if ref.Size != o.Size {
-			return &store.ObjectError{Object: o, Cause: store.ErrDamagedObject}
+			return &objects.Error{Object: o, Cause: objects.ErrDamaged}
 		}
 	}
 	return nil
@@ -165,12 +166,12 @@ func (u *Uploader) loadManifest(ctx context.Context, p *place, manifest *chain.M
 		}
 	}
 	refs := p.learn(req.Shard, manifest.Objects)
-	loadFrom := func(objects store.Objects) error {
-		return req.Load(inv, countedObjects{objects, req.Progress}, allLocal)
+	loadFrom := func(from objects.Reader) error {
+		return req.Load(inv, countedObjects{from, req.Progress}, allLocal)
 	}
 	if req.Seed == nil { // An object is given up only once every member has missed it.
 		others := u.listOthers(ctx, req.Shard, p)
-		err = requireStored(ctx, p, req.Shard, slices.DeleteFunc(inv.Remote(), func(o store.Object) bool { return others[o.Name()] != nil }))
+		err = requireStored(ctx, p, req.Shard, slices.DeleteFunc(inv.Remote(), func(o objects.Object) bool { return others[o.Name()] != nil }))
 		if err == nil {
 			err = u.loadFromAny(ctx, p, req.Shard, loadFrom)
 		}
@@ -186,7 +187,7 @@ func (u *Uploader) loadManifest(ctx context.Context, p *place, manifest *chain.M
 		return nil
 	}
 	failure := &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
-	bad, ok := errors.AsType[*store.ObjectError](err)
+	bad, ok := errors.AsType[*objects.Error](err)
 	if !ok || !bad.Lasting() {
 		return failure
 	}
@@ -248,11 +249,11 @@ func savedBefore(ctx context.Context, p *place, m *chain.Manifest) string {
 
 // countedObjects tells of the bytes that are read.
 type countedObjects struct {
-	store.Objects
+	objects.Reader
 	progress func(bytes int)
 }
 
-func (c countedObjects) Open(ctx context.Context, id cluster.ShardID, o store.Object, offset, length int64) (io.ReadCloser, error) {
+func (c countedObjects) Open(ctx context.Context, id cluster.ShardID, o objects.Object, offset, length int64) (io.ReadCloser, error) {
 	r, err := c.Objects.Open(ctx, id, o, offset, length)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -132,7 +133,7 @@ func (m *member) addListing(e segment.Entry, outdated turn.List) {
 }
 
 // filedMember looks in the catalogs for a series that may show a sample in a range. Its turns are nil if it has no replicas.
-func filedMember(files []File, key segment.Key, in segment.Range, outdated turn.List) (m member, err error) {
+func filedMember(files []*shardfile.File, key segment.Key, in segment.Range, outdated turn.List) (m member, err error) {
 	wanted := func(k segment.Key) bool { return k == key }
 	in.MinT = in.Widened(dedup.LongestDelay).MinT
 	for _, f := range files {
@@ -171,7 +172,7 @@ func (f *family) addBuckets(bucket labels.Labels, in segment.Range) error {
 		return lset.Has(model.BucketLabel) && lset.Len() == bucket.Len() && index.Matches(lset, all)
 	}
 	var (
-		files    []File
+		files    []*shardfile.File
 		outdated turn.List
 	)
 	f.inMemory(func() {
@@ -240,7 +241,7 @@ func (f *family) addLive(c *Choice, from int64) error {
 // findReplicas lists those that may have samples in a range.
 func (f *family) findReplicas(in segment.Range) (err error) {
 	var (
-		files  []File
+		files  []*shardfile.File
 		others []segment.Key
 	)
 	list := f.replicas[:0]

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/turn"
 )
 
@@ -144,7 +145,7 @@ func (k kinSearch) findKin(in segment.Range) (kin []member, _ error) {
 	var (
 		ch       = k.ch
 		ms       []*labels.Matcher
-		files    []File
+		files    []*shardfile.File
 		outdated turn.List
 		source   segment.Key
 	)

@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/turn"
 )
 
@@ -44,12 +45,6 @@ type Retiree struct {
 	Labels labels.Labels
 	Life   segment.Range
 	Choice *Choice // nil if it has no replicas
-}
-
-// File is one of the shard's files.
-type File struct {
-	*segment.Segment
-	Wrap func(error) error // names the file in an error
 }
 
 // Live is a shard's live series and streams, by slot. It is all that reading a checkpoint needs.
@@ -77,7 +72,7 @@ type Shard interface {
 	// SelectLimbo returns the matching retirees that have replicas, and may have a sample in a range.
 	SelectLimbo(ms []*labels.Matcher, in segment.Range) []Retiree
 	// Files may be read after the lock is released.
-	Files() []File
+	Files() []*shardfile.File
 	// Generation changes whenever samples leave memory, or are deleted.
 	Generation() uint64
 

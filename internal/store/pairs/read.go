@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/turn"
 )
 
@@ -28,7 +29,7 @@ func (ch *Chooser) noteNewTurns(m *member) {
 }
 
 // FiledTurns returns the turns of a series that is not in memory, or nil if it shows only its own samples in a range.
-func (ch *Chooser) FiledTurns(files []File, key segment.Key, in segment.Range) (turn.List, error) {
+func (ch *Chooser) FiledTurns(files []*shardfile.File, key segment.Key, in segment.Range) (turn.List, error) {
 	replicas, err := appendFiledReplicas(nil, files, key, in.Widened(dedup.Reach))
 	if err != nil || len(replicas) == 0 {
 		return nil, err
@@ -68,7 +69,7 @@ func (ch *Chooser) chooseUnknown(key segment.Key, turns turn.List, in segment.Ra
 	var (
 		m        member
 		lset     labels.Labels
-		files    []File
+		files    []*shardfile.File
 		revision uint64
 	)
 	ch.reading(func() {

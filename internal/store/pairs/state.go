@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -111,7 +112,7 @@ func (names replicaNames) keepNamed(list []turn.Replica) []turn.Replica {
 }
 
 // appendFiledReplicas appends candidates for the replicas that have samples of a series in a range. keepNamed tells which they are.
-func appendFiledReplicas(dst []turn.Replica, files []File, series segment.Key, in segment.Range) ([]turn.Replica, error) {
+func appendFiledReplicas(dst []turn.Replica, files []*shardfile.File, series segment.Key, in segment.Range) ([]turn.Replica, error) {
 	for _, f := range files {
 		if !f.Overlaps(in.MinT, in.MaxT) {
 			continue
@@ -130,7 +131,7 @@ func appendFiledReplicas(dst []turn.Replica, files []File, series segment.Key, i
 
 // Replicas returns by rank the replicas that may have samples of a series in a range. The caller does not hold the lock.
 func (ch *Chooser) Replicas(series segment.Key, in segment.Range) (list []turn.Replica, err error) {
-	var files []File
+	var files []*shardfile.File
 	ch.reading(func() {
 		if len(ch.names) > 0 {
 			files = ch.shard.Files()

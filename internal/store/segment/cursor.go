@@ -49,7 +49,7 @@ func (s *Segment) retireesOf(metric uint32, ms []*labels.Matcher, mint, maxt int
 	}
 	lives, err := c.narrow()
 	switch {
-	case err != nil || lives == allTimes():
+	case err != nil || lives == AllTimes():
 		return c, err
 	case lives.MinT > lives.MaxT:
 		return Cursor{}, nil
@@ -71,7 +71,7 @@ func (s *Segment) retireesBetween(firstPage, endPage Key, ms []*labels.Matcher, 
 
 // narrow returns a range that holds the life of every wanted series, as far as the label index can tell that cheaply.
 func (c *Cursor) narrow() (lives Range, err error) {
-	lives = allTimes()
+	lives = AllTimes()
 	pages := c.end - c.at
 	if pages < 2 || c.s.labels.blocks.len() == 0 {
 		return lives, nil

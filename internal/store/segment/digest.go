@@ -120,7 +120,7 @@ func (s *Segment) Recover(ctx context.Context, out io.Writer, r Recovery) (lacki
 	if err != nil {
 		return nil, err
 	}
-	retired, err := s.Listings(allTimes())
+	retired, err := s.Listings(AllTimes())
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func TestFencesLeadToEachKeyAndCannotMislead(t *testing.T) {
 		var sought []Sought
 		for i, k := range keys {
 			require.Equal(t, i, table.search(k))
-			sought = append(sought, Sought{k, allTimes()}, Sought{Key{k.Hi + 1, 0}, allTimes()})
+			sought = append(sought, Sought{k, AllTimes()}, Sought{Key{k.Hi + 1, 0}, AllTimes()})
 		}
 		var f Finder
 		f.Reset(s, 0, 9)

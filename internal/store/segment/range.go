@@ -18,7 +18,8 @@ func (r Range) contains(o Range) bool { return r.MinT <= o.MinT && o.MaxT <= r.M
 
 func (r *Range) widen(mint, maxt int64) { r.MinT, r.MaxT = min(r.MinT, mint), max(r.MaxT, maxt) }
 
-func allTimes() Range { return Range{math.MinInt64, math.MaxInt64} }
+// AllTimes returns the range that holds every other.
+func AllTimes() Range { return Range{math.MinInt64, math.MaxInt64} }
 
 // NoTimes returns the empty range.
 func NoTimes() Range { return Range{math.MaxInt64, math.MinInt64} }

@@ -231,9 +231,9 @@ func (s *Segment) Load(k Key, mint, maxt int64, dst *block.Samples) error {
 // Span widens span to hold all of a series' samples.
 func (s *Segment) Span(k Key, span *Range) error {
 	if s.remote != nil {
-		return s.keptSpan(k, NoTimes(), allTimes(), span)
+		return s.keptSpan(k, NoTimes(), AllTimes(), span)
 	}
-	return s.withSeries(k, allTimes(),
+	return s.withSeries(k, AllTimes(),
 		func(r block.Record, _ Range) error { return r.Span(&span.MinT, &span.MaxT) },
 		func(r *laneReader) error { return r.span(span) })
 }

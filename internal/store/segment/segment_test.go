@@ -81,7 +81,7 @@ func TestTheLabelIndexAgreesWithTheEntries(t *testing.T) {
 			ms = append(ms, labels.MustNewMatcher(labels.MatchType(r.IntN(4)&r.IntN(4)), names[r.IntN(len(names))], value))
 		}
 		from := r.Int64N(110_000) - 10_000
-		in := []Range{{from, from + r.Int64N(50)}, {from, from + 30_000}, allTimes()}[r.IntN(3)]
+		in := []Range{{from, from + r.Int64N(50)}, {from, from + 30_000}, AllTimes()}[r.IntN(3)]
 		label := append(names, LabelNames)[r.IntN(len(names)+1)]
 		wantSeries, want, ever := 0, map[string]bool{}, map[string]bool{}
 		for _, e := range rows {

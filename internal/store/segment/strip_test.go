@@ -59,7 +59,7 @@ func (m model) check(t *testing.T, r *rand.Rand, s *Segment) {
 	require.Equal(t, len(m), s.records.len())
 	total, all := 0, NoTimes()
 	for k := range m {
-		whole := m.samples(k, allTimes())
+		whole := m.samples(k, AllTimes())
 		total += len(whole.T)
 		span := NoTimes()
 		require.NoError(t, s.Span(k, &span))
@@ -67,7 +67,7 @@ func (m model) check(t *testing.T, r *rand.Rand, s *Segment) {
 		all.widen(span.MinT, span.MaxT)
 
 		from := span.MinT + r.Int64N(span.MaxT-span.MinT+1)
-		for _, in := range []Range{allTimes(), {from, from + r.Int64N(1<<r.IntN(22))}} {
+		for _, in := range []Range{AllTimes(), {from, from + r.Int64N(1<<r.IntN(22))}} {
 			want, got := m.samples(k, in), new(block.Samples)
 			require.NoError(t, s.Load(k, in.MinT, in.MaxT, got))
 			require.True(t, slices.Equal(want.T, got.T) && sameBits(want.V, got.V), "%v in %v", k, in)
@@ -221,13 +221,13 @@ func TestStripsThroughEveryRewrite(t *testing.T) {
 		cut.MaxT = cut.MinT + r.Int64N(1<<r.IntN(22))
 		all.keeping(func(_ Key, t int64) bool { return t >= cut.MinT }).check(t, r, merge(t, cut.MinT, merged))
 
-		removal := &Removal{Keys: slices.SortedFunc(maps.Keys(all), Key.Compare), Range: [...]Range{cut, allTimes()}[r.IntN(2)]}
+		removal := &Removal{Keys: slices.SortedFunc(maps.Keys(all), Key.Compare), Range: [...]Range{cut, AllTimes()}[r.IntN(2)]}
 		removal.Keys = slices.DeleteFunc(removal.Keys, func(Key) bool { return r.IntN(4) > 0 })
 		without := build(t, func(out io.Writer) error { return merged.Without(t.Context(), out, removal, nil) })
 		require.Equal(t, merged.Dense, without.Dense)
 		all.keeping(func(k Key, t int64) bool { return !removal.Has(k) || !removal.holds(t) }).check(t, r, without)
 
-		part := [...]Range{cut, allTimes()}[r.IntN(2)]
+		part := [...]Range{cut, AllTimes()}[r.IntN(2)]
 		extract := build(t, func(out io.Writer) error {
 			return merged.Extract(t.Context(), out, Extent{part, NoTimes()}, files[half:half+1])
 		})
@@ -254,7 +254,7 @@ func counters(used lane.Mask, from, n int) *Rows {
 func stripOf(t *testing.T, s *Segment, k Key) (*Strip, int) {
 	var f Finder
 	f.Reset(s, math.MinInt64, math.MaxInt64)
-	_, err := new(Search).Run([]*Finder{&f}, []Sought{{k, allTimes()}})
+	_, err := new(Search).Run([]*Finder{&f}, []Sought{{k, AllTimes()}})
 	require.NoError(t, err)
 	require.True(t, f.Has(0))
 	if !f.InStrip(0) {

@@ -128,7 +128,7 @@ func (s *Segment) Localize(ctx context.Context, out io.Writer, samples *Segment)
 	if err != nil {
 		return err
 	}
-	retired, err := s.Listings(allTimes())
+	retired, err := s.Listings(AllTimes())
 	if err != nil {
 		return err
 	}
@@ -167,7 +167,7 @@ func (w *Writer) keptStrip(stub *Segment, from *Strip) (err error) {
 			cut |= lane.Only(l)
 		}
 	}
-	return w.filterStrip(from, allTimes(), func(Range) bool { return cut == 0 }, func(rows *Rows) error {
+	return w.filterStrip(from, AllTimes(), func(Range) bool { return cut == 0 }, func(rows *Rows) error {
 		for l := range cut.All() {
 			for j, t := range rows.T {
 				if !slices.ContainsFunc(holdings[l].kept, func(r Range) bool { return r.Overlaps(t, t) }) {

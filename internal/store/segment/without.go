@@ -165,7 +165,7 @@ func (w *Writer) stripWithout(from *Strip, r *Removal) error {
 		}
 	}
 	spared := func(span Range) bool { return removed == 0 || !span.Overlaps(r.MinT, r.MaxT) }
-	return w.filterStrip(from, allTimes(), spared, func(rows *Rows) error {
+	return w.filterStrip(from, AllTimes(), spared, func(rows *Rows) error {
 		for j, t := range rows.T {
 			if r.holds(t) {
 				rows.Absent[j] |= removed

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 // Bucket holds the snapshots of one shard in memory. The zero value is empty.
@@ -25,7 +26,7 @@ type Bucket struct {
 	Uploaded int64            // bytes
 
 	mu       sync.Mutex
-	objects  map[store.Object][]byte
+	objects  map[objects.Object][]byte
 	requests int
 	onOpen   func(context.Context) error
 }
@@ -71,18 +72,18 @@ func (b *Bucket) Collect() {
 }
 
 // Bytes returns an object, or nil.
-func (b *Bucket) Bytes(o store.Object) []byte {
+func (b *Bucket) Bytes(o objects.Object) []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.objects[o]
 }
 
 // Put stores any bytes as an object. With nil it is missing.
-func (b *Bucket) Put(o store.Object, data []byte) {
+func (b *Bucket) Put(o objects.Object, data []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.objects == nil {
-		b.objects = map[store.Object][]byte{}
+		b.objects = map[objects.Object][]byte{}
 	}
 	b.objects[o] = data
 }
@@ -101,8 +102,8 @@ func (b *Bucket) Requests() int {
 	return b.requests
 }
 
-// Open implements store.Objects.
-func (b *Bucket) Open(ctx context.Context, _ cluster.ShardID, o store.Object, offset, length int64) (io.ReadCloser, error) {
+// Open implements objects.Reader.
+func (b *Bucket) Open(ctx context.Context, _ cluster.ShardID, o objects.Object, offset, length int64) (io.ReadCloser, error) {
 	b.mu.Lock()
 	b.requests++
 	data, onOpen := b.objects[o], b.onOpen

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 // The bucket keeps the copy of a metric's former shard until the new shards have saved theirs. After a loss it may be the only one.
@@ -25,7 +26,7 @@ type SavedCopy struct {
 	Shard      cluster.ShardID
 	Generation uint64 // of the placement that gave it those
 	Inventory  *store.Inventory
-	Objects    store.Objects
+	Objects    objects.Reader
 }
 
 // isCoveredBy reports whether one of a salvage's keepers is sure to have all that the copy has of the metric. That keeper has

@@ -3,13 +3,13 @@ package summary
 import (
 	"errors"
 
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 // checkRun is check for a backfill or a repair. An error from the bucket says nothing against the steps that the part has, so it
 // keeps those and tries again later. The caller holds p.warming.
 func (k *Keeper) checkRun(p *part, err error) {
-	if errors.Is(err, store.ErrBucket) {
+	if errors.Is(err, objects.ErrBucket) {
 		k.cfg.Logger.Warn("a summary's older steps wait for the bucket", "summary", p.summary.id, "shard", p.feed.shard.id, "err", err)
 		p.retryAt.Store(p.summary.clock.Load() + lazyEvery)
 		err = p.undoRun()

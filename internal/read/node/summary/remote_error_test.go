@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan/leaf"
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 func TestAnErrorFromTheBucketLeavesASummaryItsRecentSteps(t *testing.T) {
@@ -46,7 +46,7 @@ func TestASeriesThatArrivesDuringAFailedBackfillCountsOnce(t *testing.T) {
 	w.fill(pod(7), w.now()-30*minute, counter)
 	w.clock.Add(idleEvery)
 	w.tick(t.Context())
-	w.checkRun(p, store.ErrBucket)
+	w.checkRun(p, objects.ErrBucket)
 	w.pass(minute, step, nil)
 	require.Same(t, p, w.parts()[0])
 	w.served(id, l, w.last(hour, step))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 )
 
 const (
@@ -59,7 +59,7 @@ func (p *part) repairLocked(groups []int32, from int64, sc *scratch) error {
 			}
 		}
 		if err := p.recomputeLocked(alike, all, sc); err != nil {
-			if !errors.Is(err, store.ErrBucket) {
+			if !errors.Is(err, objects.ErrBucket) {
 				p.failLocked()
 			}
 			return err

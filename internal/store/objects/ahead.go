@@ -1,4 +1,4 @@
-package store
+package objects
 
 import (
 	"maps"
@@ -27,7 +27,7 @@ type streak struct {
 }
 
 // extendStreak notes a miss, and returns what to read.
-func (x *fetcher) extendStreak(src *partSource, metric uint32) (times segment.Range, window int) {
+func (x *Fetcher) extendStreak(src *Source, metric uint32) (times segment.Range, window int) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	now := time.Now()
@@ -49,13 +49,12 @@ func (x *fetcher) extendStreak(src *partSource, metric uint32) (times segment.Ra
 }
 
 // readAhead follows a miss of series k in a file. Its guesses cost only time, so it ignores errors.
-func (x *fetcher) readAhead(src *partSource, k segment.Key) {
+func (x *Fetcher) readAhead(src *Source, k segment.Key) {
 	times, window := x.extendStreak(src, k.Metric())
-	sources := []*partSource{src}
-	files, _, _ := src.sh.view()
-	for _, f := range files {
-		if f.Remote() && f.source != src && f.Overlaps(times.MinT, times.MaxT) {
-			sources = append(sources, f.source)
+	sources := []*Source{src}
+	for other := range src.shard.Sources {
+		if other != src && other.stub.Overlaps(times.MinT, times.MaxT) {
+			sources = append(sources, other)
 		}
 	}
 	room := min(x.budget/4, mostAhead) // More could leave the cache before it is read.

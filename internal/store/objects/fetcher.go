@@ -1,4 +1,4 @@
-package store
+package objects
 
 import (
 	"bytes"
@@ -20,6 +20,7 @@ import (
 )
 
 const (
+	defaultCacheBytes = 4 << 30
 	// Neighbouring parts share a request of up to requestBytes. A node has at most requestsAtOnce for reads that wait, and as
 	// many to read ahead.
 	requestBytes, requestsAtOnce = 1 << 20, 64
@@ -30,28 +31,38 @@ const (
 	probeLength, probeEvery = 500 * time.Millisecond, 2 * time.Second
 )
 
-// partSource is the segment.Source of one remote file.
-type partSource struct {
-	sh     *Shard
+// Shard is what a Fetcher sees of the shard that has a remote file.
+type Shard interface {
+	Objects() OfShard
+	// Sources visits those of the shard's remote files.
+	Sources(visit func(*Source) bool)
+	// NoteFailure is told why a part could not be read.
+	NoteFailure(err error)
+}
+
+// Source is the segment.Source of one remote file.
+type Source struct {
+	x      *Fetcher
+	shard  Shard
 	stub   *segment.Segment
 	object Object
 	serial uint64 // names it in the cache
 }
 
-func (src *partSource) key(p segment.Part) partcache.Key {
+func (src *Source) key(p segment.Part) partcache.Key {
 	return partcache.Key{File: src.serial, Start: p.Start}
 }
 
 // Read implements segment.Source. The caller must hold none of the shard's locks.
-func (src *partSource) Read(p segment.Part, k segment.Key) (data []byte, pin any, err error) {
-	x := src.sh.store.fetcher
+func (src *Source) Read(p segment.Part, k segment.Key) (data []byte, pin any, err error) {
+	x := src.x
 	for {
 		if data, pin = x.atHand(src.key(p)); data != nil {
 			return data, pin, nil
 		}
 		timeout, outage := x.timeout(src)
 		if timeout <= 0 {
-			return nil, nil, src.object.unreadable(outage)
+			return nil, nil, src.object.Unreadable(outage)
 		}
 		if r := x.demand(src, p, k, outage == nil); r != nil {
 			data, err = x.await(r, p, timeout)
@@ -60,9 +71,9 @@ func (src *partSource) Read(p segment.Part, k segment.Key) (data []byte, pin any
 	}
 }
 
-// fetcher brings the parts of all of a store's remote files into its cache.
-type fetcher struct {
-	store   *Store
+// Fetcher brings the parts of all of a store's remote files into its cache.
+type Fetcher struct {
+	ctx     context.Context
 	cache   *partcache.Cache
 	held    heldParts
 	budget  int64
@@ -84,7 +95,7 @@ type fetcher struct {
 
 // request is one read of neighbouring parts.
 type request struct {
-	src      *partSource
+	src      *Source
 	parts    []segment.Part
 	urgent   chan struct{} // gets a value once a read waits for it
 	forWrite atomic.Bool
@@ -103,7 +114,7 @@ func (r *request) part(p segment.Part) ([]byte, error) {
 		return nil, r.err
 	}
 	if wire.Checksum(r.data[from:to]) != p.Checksum {
-		return nil, r.src.object.unreadable(ErrDamagedObject)
+		return nil, r.src.object.Unreadable(ErrDamaged)
 	}
 	return r.data[from:to:to], nil
 }
@@ -111,31 +122,54 @@ func (r *request) part(p segment.Part) ([]byte, error) {
 func (r *request) isDamaged() bool {
 	return slices.ContainsFunc(r.parts, func(p segment.Part) bool {
 		_, err := r.part(p)
-		return errors.Is(err, ErrDamagedObject)
+		return errors.Is(err, ErrDamaged)
 	})
 }
 
-func newFetcher(s *Store, opts Options) *fetcher {
+// Options configures a Fetcher.
+type Options struct {
+	// CacheBytes is the disk for parts. 0 is 4 GiB. They lie in the folder that Dir returns, as far as the disk has Spare bytes.
+	CacheBytes int64
+	Dir        func() string
+	Spare      func() int64
+	// Waiting, if set, is called when a read begins to wait for the bucket, and done when it goes on.
+	Waiting    func() (done func())
+	Registerer prometheus.Registerer
+}
+
+// NewFetcher returns one whose requests end with ctx.
+func NewFetcher(ctx context.Context, opts Options) *Fetcher {
 	with := promauto.With(opts.Registerer)
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: "tidemark_store_remote_" + name, Help: help})
 	}
-	x := &fetcher{
-		store: s, budget: cmp.Or(opts.CacheBytes, defaultCacheBytes), waiting: opts.Waiting,
+	x := &Fetcher{
+		ctx: ctx, budget: cmp.Or(opts.CacheBytes, defaultCacheBytes), waiting: opts.Waiting,
 		demandSlots: make(chan struct{}, requestsAtOnce), aheadSlots: make(chan struct{}, requestsAtOnce),
 		requests: map[partcache.Key]*request{}, streaks: map[uint32]*streak{},
 		requested: counter("requests_total", "Ranges of objects that reads have asked the bucket for."),
 		failed:    counter("failures_total", "Those of them that failed, or gave damaged bytes."),
 		received:  counter("read_bytes_total", "Bytes that they have brought."),
 	}
-	x.cache = partcache.New(x.budget, s.tmpDir, s.spareBytes)
+	x.cache = partcache.New(x.budget, opts.Dir, opts.Spare)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_store_remote_cache_bytes", Help: "Disk that the cache of remote files takes."},
 		func() float64 { return float64(x.cache.Bytes()) })
 	return x
 }
 
+// Source returns that of a remote file, given its stub and the object of its samples.
+func (x *Fetcher) Source(shard Shard, stub *segment.Segment, o Object) *Source {
+	return &Source{x: x, shard: shard, stub: stub, object: o, serial: x.serials.Add(1)}
+}
+
+// ClearCache gives the cache's disk back.
+func (x *Fetcher) ClearCache() { x.cache.Clear() }
+
+// Close ends the use of the cache.
+func (x *Fetcher) Close() { x.cache.Close() }
+
 // atHand returns a part's bytes, or nil. They last while pin is reachable.
-func (x *fetcher) atHand(k partcache.Key) (data []byte, pin any) {
+func (x *Fetcher) atHand(k partcache.Key) (data []byte, pin any) {
 	if data, pin = x.cache.Get(k); data != nil {
 		return data, pin
 	}
@@ -143,7 +177,7 @@ func (x *fetcher) atHand(k partcache.Key) (data []byte, pin any) {
 }
 
 // timeout returns how long a read of a file may wait for the bucket, and the cause of the outage if there is one.
-func (x *fetcher) timeout(src *partSource) (time.Duration, error) {
+func (x *Fetcher) timeout(src *Source) (time.Duration, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.outage == nil || (x.failing.Size > 0 && x.failing != src.object) {
@@ -156,7 +190,7 @@ func (x *fetcher) timeout(src *partSource) (time.Duration, error) {
 }
 
 // demand returns the request that brings the part which has series k, or nil if the cache has that by now.
-func (x *fetcher) demand(src *partSource, p segment.Part, k segment.Key, readsAhead bool) *request {
+func (x *Fetcher) demand(src *Source, p segment.Part, k segment.Key, readsAhead bool) *request {
 	x.mu.Lock()
 	r := x.requests[src.key(p)]
 	x.mu.Unlock()
@@ -173,7 +207,7 @@ func (x *fetcher) demand(src *partSource, p segment.Part, k segment.Key, readsAh
 }
 
 // startLocked asks for those of some parts that are neither cached nor on their way. The parts are in order.
-func (x *fetcher) startLocked(src *partSource, parts []segment.Part) {
+func (x *Fetcher) startLocked(src *Source, parts []segment.Part) {
 	var requests []*request
 	for _, p := range parts {
 		if data, _ := x.atHand(src.key(p)); data != nil || x.requests[src.key(p)] != nil {
@@ -196,7 +230,7 @@ func (r *request) takes(p segment.Part) bool {
 	return p.Start == r.parts[len(r.parts)-1].End && p.End-r.parts[0].Start <= requestBytes
 }
 
-func (x *fetcher) run(r *request) {
+func (x *Fetcher) run(r *request) {
 	queuedAt := time.Now()
 	slots := x.aheadSlots
 	select {
@@ -206,10 +240,10 @@ func (x *fetcher) run(r *request) {
 		slots <- struct{}{}
 	}
 	if _, outage := x.timeout(r.src); outage != nil && time.Since(queuedAt) > probeLength { // or a bucket that hangs would make the queue ever longer
-		r.err = r.src.object.unreadable(outage)
+		r.err = r.src.object.Unreadable(outage)
 	} else {
 		x.download(r)
-		if r.isDamaged() && r.src.sh.objects().forgetKeys() {
+		if r.isDamaged() && r.src.shard.Objects().forgetKeys() {
 			x.download(r)
 		}
 	}
@@ -225,12 +259,12 @@ func (x *fetcher) run(r *request) {
 	}
 }
 
-func (x *fetcher) download(r *request) {
+func (x *Fetcher) download(r *request) {
 	const leastBytesPerSecond = 1 << 20
-	ctx, cancel := context.WithTimeout(x.store.ctx, requestTimeout+time.Duration(r.size()/leastBytesPerSecond)*time.Second)
+	ctx, cancel := context.WithTimeout(x.ctx, requestTimeout+time.Duration(r.size()/leastBytesPerSecond)*time.Second)
 	defer cancel()
 	out := bytes.NewBuffer(make([]byte, 0, r.size()))
-	r.err = r.src.sh.objects().copyRange(ctx, r.src.object, int64(r.parts[0].Start), r.size(), out)
+	r.err = r.src.shard.Objects().copyRange(ctx, r.src.object, int64(r.parts[0].Start), r.size(), out)
 	r.data = out.Bytes()
 	x.requested.Inc()
 	x.received.Add(float64(len(r.data)))
@@ -238,10 +272,10 @@ func (x *fetcher) download(r *request) {
 }
 
 // noteOutcome begins, widens or ends an outage. A bucket that lacks or refuses an object has answered, and holds up no read.
-func (x *fetcher) noteOutcome(err error) {
+func (x *Fetcher) noteOutcome(err error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	failure, failed := errors.AsType[*ObjectError](err)
+	failure, failed := errors.AsType[*Error](err)
 	if !failed || failure.Lasting() || errors.Is(err, fs.ErrPermission) {
 		x.outage = nil
 		return
@@ -255,7 +289,7 @@ func (x *fetcher) noteOutcome(err error) {
 }
 
 // keep caches the parts that have come whole.
-func (x *fetcher) keep(r *request) {
+func (x *Fetcher) keep(r *request) {
 	var failure error
 	for _, p := range r.parts {
 		data, err := r.part(p)
@@ -269,11 +303,11 @@ func (x *fetcher) keep(r *request) {
 	}
 	if failure != nil {
 		x.failed.Inc()
-		r.src.sh.noteDamagedObject(failure)
+		r.src.shard.NoteFailure(failure)
 	}
 }
 
-func (x *fetcher) await(r *request, p segment.Part, timeout time.Duration) ([]byte, error) {
+func (x *Fetcher) await(r *request, p segment.Part, timeout time.Duration) ([]byte, error) {
 	if x.waiting != nil {
 		defer x.waiting()()
 	}
@@ -281,12 +315,12 @@ func (x *fetcher) await(r *request, p segment.Part, timeout time.Duration) ([]by
 	case <-r.done:
 		return r.part(p)
 	case <-time.After(timeout):
-		return nil, r.src.object.unreadable(errors.New("it does not answer in time"))
+		return nil, r.src.object.Unreadable(errors.New("it does not answer in time"))
 	}
 }
 
-// fetchSoon reports whether a remote file can give a range of a series with no wait. If not, it asks the bucket.
-func (src *partSource) fetchSoon(k segment.Key, in segment.Range) (ready bool, _ error) {
+// FetchSoon reports whether a remote file can give a range of a series with no wait. If not, it asks the bucket.
+func (src *Source) FetchSoon(k segment.Key, in segment.Range) (ready bool, _ error) {
 	needs, err := src.stub.NeedsObject(k, in)
 	if err != nil || !needs {
 		return true, err
@@ -295,7 +329,7 @@ func (src *partSource) fetchSoon(k segment.Key, in segment.Range) (ready bool, _
 	if err != nil {
 		return false, err
 	}
-	x := src.sh.store.fetcher
+	x := src.x
 	if data, _ := x.atHand(src.key(parts[0])); data != nil {
 		return true, nil
 	}
@@ -310,53 +344,8 @@ func (src *partSource) fetchSoon(k segment.Key, in segment.Range) (ready bool, _
 	return r == nil, nil
 }
 
-func isLasting(err error) bool {
-	var failure *ObjectError
+// IsLasting reports whether an error says that an object is missing or damaged.
+func IsLasting(err error) bool {
+	var failure *Error
 	return errors.As(err, &failure) && failure.Lasting()
-}
-
-// noteDamagedObject marks the remote file whose object an error says is missing or damaged, if it does.
-func (sh *Shard) noteDamagedObject(err error) {
-	var failure *ObjectError
-	if !errors.As(err, &failure) || !failure.Lasting() {
-		return
-	}
-	files, _, _ := sh.view()
-	for _, f := range files {
-		if f.samplesObject() == failure.Object && f.recentDamage() == nil {
-			f.damage.Store(&objectDamage{failure, time.Now()})
-			sh.store.log.Error("reads that need an object of the bucket are refused until it is put back", "shard", sh.id, "err", err)
-		}
-	}
-}
-
-// objectDamage is what was found wrong with a remote file's object.
-type objectDamage struct {
-	err *ObjectError
-	at  time.Time
-}
-
-// recentDamage forgets, since an operator may have put the object back.
-func (f *file) recentDamage() error {
-	const remembered = time.Hour
-	if d := f.damage.Load(); d != nil && time.Since(d.at) < remembered {
-		return d.err
-	}
-	return nil
-}
-
-// DamagedObject returns an error that names an object which was lately found missing or damaged, or nil.
-func (s *Store) DamagedObject() error {
-	if s.bucket.Load() == nil {
-		return nil
-	}
-	for _, sh := range s.openShards() {
-		files, _, _ := sh.view()
-		for _, f := range files {
-			if err := f.recentDamage(); err != nil {
-				return sh.wrap(err)
-			}
-		}
-	}
-	return nil
 }
