@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
 	"harborline.example/tidemark/e2e/rig"
+
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/bucket/object"
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 )
 
 // head returns that of shard 0.
@@ -28,7 +29,7 @@ func (f folder) head(t *testing.T) (head chain.Head) {
 // remoteObjects returns the paths at which that head has the samples of remote files.
 func (f folder) remoteObjects(t *testing.T) (paths []string) {
 	head := f.head(t)
-	inv, err := store.DecodeInventory(head.Inventory)
+	inv, err := remote.DecodeInventory(head.Inventory)
 	require.NoError(t, err)
 	for _, ref := range head.Objects {
 		if slices.ContainsFunc(inv.Remote(), func(o objects.Object) bool { return o.Name() == ref.Name }) {

@@ -118,7 +118,7 @@ func (s *Store) reserveBytes(size int64) (release func(), fits bool) {
 
 func (s *Store) pickLocalMerge(files []*shardfile.File, floor int64) []*shardfile.File {
 	span := shardfile.MergeSpan(files, floor)
-	if keep := s.localRetention(); keep > 0 {
+	if keep := s.tier.LocalRetention(); keep > 0 {
 		span = min(span, float64(keep.Milliseconds())/localShare)
 	}
 	return shardfile.PickMerge(files, span, s.fileBudget(), func(f *shardfile.File) bool { return !f.Remote() })
@@ -141,7 +141,7 @@ func (sh *Shard) merge(inputs []*shardfile.File, floor int64, dense bool) error 
 		return err
 	}
 	sh.store.merged.Add(float64(seg.Size()))
-	return sh.replace(inputs, shardfile.Spooled{path, shardfile.Merged(inputs, seg)})
+	return sh.replace(inputs, shardfile.Spooled{Path: path, File: shardfile.Merged(inputs, seg)})
 }
 
 // replace takes some files out of the published checkpoint, and puts others in.

@@ -25,6 +25,7 @@ import (
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/pairs"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 )
@@ -36,7 +37,7 @@ import (
 var ErrDisk = errors.New("cannot write the files of a deletion")
 
 // ErrOutdated means that a later checkpoint is needed: this one is from before a deletion, or from before the last that was saved.
-var ErrOutdated = errors.New("the checkpoint is outdated")
+var ErrOutdated = remote.ErrOutdated
 
 // preparedFor is how long rewritten files wait for their entry. Compaction waits as long.
 const preparedFor = 10 * time.Minute
@@ -397,7 +398,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 	if !sh.Deleting() {
 		sh.superseded = p.covered(old)
 	}
-	sh.attachSources(files)
+	sh.remote.Attach(files)
 	sh.mu.Lock()
 	sh.history.Add(pos)
 	sh.files = files

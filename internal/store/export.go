@@ -60,11 +60,13 @@ type cut struct {
 
 // Export pins the last published checkpoint.
 func (sh *Shard) Export() (*Export, error) {
-	p, err := sh.pinWithState()
+	sh.disk.Lock()
+	p, err := sh.pinLocked(true)
+	sh.disk.Unlock()
 	if err != nil {
 		return nil, sh.wrap(err)
 	}
-	files, state := p.files, shardfile.Blob{int64(p.size), p.checksum}
+	files, state := p.files, shardfile.Blob{Size: int64(p.size), Checksum: p.checksum}
 	e := &Export{
 		Position: p.position, Listing: shardfile.HoldingsOf(p.position, files).Append(state.Append(nil)), store: sh.store,
 		files: map[shardfile.Blob]*segment.Segment{}, blobs: map[shardfile.Blob]io.ReaderAt{state: bytes.NewReader(p.state)}, cuts: map[string]*cut{},
@@ -145,7 +147,7 @@ func (e *Export) make(c *cut, from *segment.Segment, part segment.Extent) {
 	if c.err == nil {
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		c.Blob = shardfile.Blob{seg.Size(), seg.Checksum}
+		c.Blob = shardfile.Blob{Size: seg.Size(), Checksum: seg.Checksum}
 		e.blobs[c.Blob] = seg
 	} else if errors.Is(c.err, ErrCorrupt) {
 		e.check()

@@ -120,7 +120,7 @@ func (im *Import) aim(st *state) {
 	}
 	// A series that has retired since may have ended at any time: a pair's newest samples can be withdrawn.
 	since := st.live.writes.All().Oldest(whole)
-	im.gaps = append(im.gaps, shardfile.Stretch{whole, goal.Index, segment.Extent{
+	im.gaps = append(im.gaps, shardfile.Stretch{After: whole, Index: goal.Index, Extent: segment.Extent{
 		Samples: segment.Range{MinT: since, MaxT: math.MaxInt64}, Retired: segment.AllTimes(),
 	}})
 	im.through = goal
@@ -185,7 +185,7 @@ func (im *Import) wanted(h shardfile.Holding) (want shardfile.Stretch, ok bool) 
 	if h.Remote {
 		return h.Stretch, true
 	}
-	want = shardfile.Stretch{math.MaxUint64, 0, segment.Extent{Samples: segment.NoTimes(), Retired: segment.NoTimes()}}
+	want = shardfile.Stretch{After: math.MaxUint64, Index: 0, Extent: segment.Extent{Samples: segment.NoTimes(), Retired: segment.NoTimes()}}
 	for _, g := range im.gaps {
 		if g.Meets(h.Stretch) {
 			want = want.Hull(g)
@@ -214,7 +214,7 @@ func (im *Import) fetchFile(ctx context.Context, peer Peer, h shardfile.Holding,
 	if err != nil {
 		return err
 	}
-	known := shardfile.MayRepeat(foreign, shardfile.Stretch{h.After, h.Index, seg.Extent()})
+	known := shardfile.MayRepeat(foreign, shardfile.Stretch{After: h.After, Index: h.Index, Extent: seg.Extent()})
 	f := &shardfile.File{Segment: seg, Number: im.next, Level: h.Level, After: want.After, Index: want.Index}
 	if len(known) == 0 {
 		im.unsynced = append(im.unsynced, f)

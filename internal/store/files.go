@@ -62,10 +62,7 @@ func (p *published) withState(dir string) (*published, error) {
 
 // covered returns the files that belong to the checkpoint.
 func (p *published) covered(files []*shardfile.File) []*shardfile.File {
-	if i := slices.IndexFunc(files, func(f *shardfile.File) bool { return f.Index > p.position.Index }); i >= 0 {
-		return files[:i:i]
-	}
-	return files
+	return shardfile.UpTo(files, p.position.Index)
 }
 
 // publish makes p the checkpoint in the shard's directory. The files must be there and synced. The caller holds disk.
@@ -107,7 +104,7 @@ func (sh *Shard) restore() error {
 	}
 	sh.published.state = nil
 	shardfile.LoadHoldings(sh.dir).Place(sh.files, sh.published.position.Index)
-	sh.hasKept.Store(len(keptIn(sh.dir)) > 0)
+	sh.remote.FindKept()
 	return sh.removeStrays()
 }
 
@@ -228,7 +225,7 @@ func (sh *Shard) view() ([]*shardfile.File, published, error) {
 
 // install changes the files and the published checkpoint. The caller holds disk.
 func (sh *Shard) install(files []*shardfile.File, p published) {
-	sh.attachSources(files)
+	sh.remote.Attach(files)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.files = files

@@ -25,14 +25,10 @@ import (
 // noHorizon is before every time that a sample may have.
 func noHorizon() batch.Horizon { return batch.Horizon{Time: noSamples + 1} }
 
-func covers(h batch.Horizon, s shardfile.Stretch) bool {
-	return s.Index <= h.Index && s.Newest() < h.Time
-}
-
 // DueHorizon returns the horizon that the primary should log, if files have become older than the local retention.
 // A horizon never goes back, so it goes by the map's clock, which no machine can move ahead.
 func (sh *Shard) DueHorizon(m *cluster.Map) (h batch.Horizon, due bool) {
-	keep := sh.store.localRetention()
+	keep := sh.store.tier.LocalRetention()
 	if keep == 0 {
 		return h, false
 	}
@@ -94,7 +90,7 @@ func checkOld(e *evidence.Evidence, key segment.Key, t int64, v float64, h *hist
 // Evidence returns what the primary must add to an entry with batch.AppendEvidence, which is mostly nothing. It does not wait for
 // the bucket: the samples that need it get batch.Unchecked, and its bytes are on their way for the next try.
 func (sh *Shard) Evidence(entry []byte) (_ []byte, complete bool) {
-	if !sh.store.hasHorizons.Load() && sh.store.localRetention() == 0 {
+	if !sh.store.hasHorizons.Load() && sh.store.tier.LocalRetention() == 0 {
 		return nil, true
 	}
 	x := sh.store.scratch.Get().(*scratch)
@@ -134,7 +130,7 @@ func decodeSamples(b *batch.Batch, entry []byte) bool {
 // oldSamples returns by series the times in a batch that are before the horizon, or may be so when it is applied.
 func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before int64, old evidence.Request) {
 	before = sh.horizonTime.Load()
-	if keep := sh.store.localRetention(); keep > 0 {
+	if keep := sh.store.tier.LocalRetention(); keep > 0 {
 		before = max(before, time.Now().Add(min(keep/16, time.Minute)-keep).UnixMilli())
 	}
 	type writer struct {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
@@ -156,7 +157,7 @@ func (im *Import) path(f *shardfile.File) string { return filepath.Join(im.dir, 
 
 func (im *Import) openBlob(path string, want shardfile.Blob, verify bool) (*segment.Segment, error) {
 	seg, err := im.store.openSegment(path)
-	if err == nil && (shardfile.Blob{seg.Size(), seg.Checksum}) != want {
+	if err == nil && (shardfile.Blob{Size: seg.Size(), Checksum: seg.Checksum}) != want {
 		err = fmt.Errorf("%w: %s is not the file that was listed", ErrCorrupt, path)
 	}
 	if err == nil && verify {
@@ -261,3 +262,38 @@ func (im *Import) moveIn(staged *Shard) error {
 }
 
 func unpaced(int) error { return nil }
+
+// The files that an import gives up may be the last copy of a remote file's samples. remote/kept.go says what becomes of them.
+
+// keep gives a file that is about to be given up a second name.
+func (im *Import) keep(f *shardfile.File, through cluster.Position) error {
+	return linkOnce(im.path(f), filepath.Join(im.dir, remote.KeptName(f, through)))
+}
+
+// keepOutdated keeps those of some files that aim has given up, if they may have samples of a peer's remote files.
+func (im *Import) keepOutdated(had []*shardfile.File, theirs []shardfile.Holding) (err error) {
+	for _, f := range had {
+		mayReplace := func(h shardfile.Holding) bool { return h.Remote && h.Samples.Overlaps(f.MinT, f.MaxT) }
+		if !slices.Contains(im.files, f) && slices.ContainsFunc(theirs, mayReplace) {
+			err = errors.Join(err, im.keep(f, cluster.Position{}))
+		}
+	}
+	return err
+}
+
+// moveKept puts the kept files in a shard's folder.
+func (im *Import) moveKept(dir string) error {
+	for _, name := range remote.KeptIn(im.dir) {
+		if err := linkOnce(filepath.Join(im.dir, name), filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func linkOnce(from, to string) error {
+	if err := os.Link(from, to); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}

@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/remote"
 )
 
 // Every replica follows the same inventory, so one that caused a panic would end them all. The input changes a sound one's bytes.
@@ -23,15 +24,15 @@ func FuzzFollowingAnInventory(f *testing.F) {
 		for i, flip := range flips {
 			encoded[(int(at)+i)%len(encoded)] ^= flip
 		}
-		inv, err := store.DecodeInventory(encoded)
+		inv, err := remote.DecodeInventory(encoded)
 		if err != nil {
 			require.NotEmpty(t, flips)
 			return
 		}
-		a.NoteMissing(a.RemoteObjects()[0])
-		_, _ = a.Rebuild(t.Context(), inv, a.bucket) // Any of these may fail.
-		_ = a.Recover(t.Context(), inv)
-		_ = a.Follow(t.Context(), inv, true)
-		_, _ = a.Snapshot(inv)
+		a.Remote().NoteMissing(a.Remote().Objects()[0])
+		_, _ = a.Remote().Rebuild(t.Context(), inv, a.bucket) // Any of these may fail.
+		_ = a.Remote().Recover(t.Context(), inv)
+		_ = a.Remote().Follow(t.Context(), inv, true)
+		_, _ = a.Remote().Snapshot(inv)
 	})
 }

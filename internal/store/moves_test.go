@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/moves"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/wire"
@@ -236,7 +237,7 @@ func testMovesOfPairs(t *testing.T, offloads bool) {
 					requests = requests[1:]
 				}
 			}
-			bucket, latest := new(storetest.Bucket), map[cluster.ShardID]*store.Inventory{}
+			bucket, latest := new(storetest.Bucket), map[cluster.ShardID]*remote.Inventory{}
 			c.between = func(call widen.Call) {
 				if c.takesWrites(call) {
 					sendSome(8)

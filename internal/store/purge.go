@@ -103,7 +103,7 @@ func (sh *Shard) purgeFile(f *shardfile.File, r *segment.Removal) error {
 	if rest.Empty() {
 		return errors.Join(os.Remove(path), sh.replace([]*shardfile.File{f}))
 	}
-	return sh.replace([]*shardfile.File{f}, shardfile.Spooled{path, rest})
+	return sh.replace([]*shardfile.File{f}, shardfile.Spooled{Path: path, File: rest})
 }
 
 // remainsOf finds all that a released metric without live series has in the shard, and the files that have any of it.

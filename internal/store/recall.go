@@ -23,7 +23,7 @@ type recollection struct {
 // and their interval, and corrects the counts. It takes one tenant or tenant.All, and looks once after each opening, deletion or sweep.
 func (sh *Shard) RecallEndings(ctx context.Context, scope tenant.Scope, now time.Time) error {
 	var epoch [2]uint64
-	sh.reading(func() { epoch = [2]uint64{sh.sweeps, sh.deletions.lastSeen()} })
+	sh.reading(func() { epoch = [2]uint64{sh.sweeps, sh.deletions.LastSeen()} })
 	if done, _ := sh.recalled.Load(scope); done == epoch {
 		return nil
 	}

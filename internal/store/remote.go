@@ -1,60 +1,31 @@
 package store
 
 import (
-	"cmp"
-	"errors"
+	"io"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/pairs"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/store/turn"
 )
 
-// A remote file has its samples in the bucket, and all else in a local stub. docs/internals/remote-files.md tells the whole story.
-//
-//	remote_offload.go  the primary makes remote files of old ones, for its next snapshot
-//	remote_follow.go   each replica adopts those that a saved inventory names, and drops what it has read back from them
-//	remote_read.go     reads fetch parts of the objects, and remote_ahead.go guesses which come next
-//	remote_rebuild.go  a file whose object is lost is made again from another copy, such as those of remote_kept.go
-//	remote_horizon.go  Apply never reads the bucket, since the primary puts what it would need into the entry
+// This file connects package remote to a store and its shards.
 
-// bucket is what UseBucket was given.
-type bucket struct {
-	reader         objects.Reader
-	localRetention time.Duration
-}
+// Remote returns the keeper of the shard's remote files and snapshots.
+func (sh *Shard) Remote() *remote.Keeper { return sh.remote }
+
+// DamagedObject returns an error that names an object which was lately found missing or damaged, or nil.
+func (s *Store) DamagedObject() error { return s.tier.DamagedObject() }
 
 // UseBucket says where remote files are. Files leave the disk once they are older than localRetention, unless that is 0.
 func (s *Store) UseBucket(reader objects.Reader, localRetention time.Duration) {
-	s.bucket.Store(&bucket{reader, localRetention})
-}
-
-func (s *Store) localRetention() time.Duration {
-	if b := s.bucket.Load(); b != nil {
-		return b.localRetention
-	}
-	return 0
-}
-
-func (sh *Shard) objects() objects.OfShard {
-	return objects.OfShard{cmp.Or(sh.store.bucket.Load(), new(bucket)).reader, sh.id}
-}
-
-// attachSources must be called before readers see some files.
-func (sh *Shard) attachSources(files []*shardfile.File) {
-	for _, f := range files {
-		if f.Remote() && f.Source == nil {
-			f.Source = sh.store.fetcher.Source(fetchedShard{sh}, f.Segment, f.SamplesObject())
-			f.SetSource(f.Source)
-		}
-	}
+	s.tier.UseBucket(reader, localRetention)
 }
 
 // RemoteUntil reports whether a load of a series up to a time may read the bucket.
@@ -69,36 +40,6 @@ func (sh *Shard) RemoteUntil(s Series, maxt int64) bool {
 	return err != nil || slices.ContainsFunc(append(replicas, turn.Unnamed), isRemote)
 }
 
-// RemoteUsage is the size of remote files. Their stubs count in Usage.
-type RemoteUsage struct{ Files, Bytes, Samples int64 }
-
-// RemoteUsage returns that of the shard.
-func (sh *Shard) RemoteUsage() (u RemoteUsage) {
-	files, _, _ := sh.view()
-	for _, f := range files {
-		if f.Remote() {
-			u.Files++
-			u.Bytes += f.SamplesObject().Size
-			u.Samples += f.Samples
-		}
-	}
-	return u
-}
-
-func (s *Store) registerRemote(with promauto.Factory) {
-	gauge := func(name, help string, pick func(RemoteUsage) int64) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_store_remote_" + name, Help: help}, func() (sum float64) {
-			for _, sh := range s.openShards() {
-				sum += float64(pick(sh.RemoteUsage()))
-			}
-			return sum
-		})
-	}
-	gauge("files", "Files whose samples are only in the bucket.", func(u RemoteUsage) int64 { return u.Files })
-	gauge("bytes", "Size of those files' samples in the bucket.", func(u RemoteUsage) int64 { return u.Bytes })
-	gauge("samples", "Samples in those files.", func(u RemoteUsage) int64 { return u.Samples })
-}
-
 // spareBytes returns how much more of the disk the store's own work may use.
 func (s *Store) spareBytes() int64 {
 	if s.spare == nil {
@@ -107,46 +48,111 @@ func (s *Store) spareBytes() int64 {
 	return s.spare() - s.merging.Load()
 }
 
-// noteDamagedObject marks the remote file whose object an error says is missing or damaged, if it does.
-func (sh *Shard) noteDamagedObject(err error) {
-	var failure *objects.Error
-	if !errors.As(err, &failure) || !failure.Lasting() {
-		return
-	}
-	files, _, _ := sh.view()
-	for _, f := range files {
-		if f.SamplesObject() == failure.Object && f.RecentDamage() == nil {
-			f.NoteDamage(failure)
-			sh.store.log.Error("reads that need an object of the bucket are refused until it is put back", "shard", sh.id, "err", err)
-		}
-	}
+// pinned is the published checkpoint at one instant.
+type pinned struct {
+	*published
+	files []*shardfile.File
 }
 
-// DamagedObject returns an error that names an object which was lately found missing or damaged, or nil.
-func (s *Store) DamagedObject() error {
-	if s.bucket.Load() == nil {
-		return nil
+// pinLocked leaves out the state's bytes unless withState. The caller holds disk.
+func (sh *Shard) pinLocked(withState bool) (pinned, error) {
+	files, p, err := sh.view()
+	if err != nil {
+		return pinned{}, err
 	}
-	for _, sh := range s.openShards() {
-		files, _, _ := sh.view()
-		for _, f := range files {
-			if err := f.RecentDamage(); err != nil {
-				return sh.wrap(err)
-			}
+	cp := pinned{&p, sh.publishedFiles(&p, files)}
+	if withState {
+		if cp.published, err = p.withState(sh.dir); err != nil {
+			sh.store.scrubs.request(&sh.wantsScrub) // which reports damage
 		}
 	}
-	return nil
+	return cp, err
 }
 
-type fetchedShard struct{ sh *Shard }
+// diskForRemote is remote.Disk.
+type diskForRemote struct{ s *Store }
 
-func (v fetchedShard) Objects() objects.OfShard { return v.sh.objects() }
-func (v fetchedShard) NoteFailure(err error)    { v.sh.noteDamagedObject(err) }
-func (v fetchedShard) Sources(visit func(*objects.Source) bool) {
-	files, _, _ := v.sh.view()
-	for _, f := range files {
-		if f.Remote() && !visit(f.Source) {
-			return
-		}
+func (d diskForRemote) TmpDir() string { return d.s.tmpDir() }
+func (d diskForRemote) OpenSegment(path string) (*segment.Segment, error) {
+	return d.s.openSegment(path)
+}
+func (d diskForRemote) Reserve(files []*shardfile.File) (func(), bool) { return d.s.reserve(files) }
+func (d diskForRemote) SpareBytes() int64                              { return d.s.spareBytes() }
+func (d diskForRemote) FileBudget() int                                { return d.s.fileBudget() }
+func (d diskForRemote) AllCold(some, files []*shardfile.File) bool     { return d.s.allCold(some, files) }
+func (d diskForRemote) Compress(dst, data []byte) []byte               { return d.s.encoder.EncodeAll(data, dst) }
+func (d diskForRemote) Decompress(packed []byte) ([]byte, error) {
+	return d.s.decoder.DecodeAll(packed, nil)
+}
+
+func (d diskForRemote) Spool(fill func(io.Writer) error) (string, *segment.Segment, error) {
+	return d.s.spool(fill)
+}
+
+func (d diskForRemote) Keepers() (all []*remote.Keeper) {
+	for _, sh := range d.s.openShards() {
+		all = append(all, sh.remote)
 	}
+	return all
+}
+
+// shardForRemote is remote.Shard.
+type shardForRemote struct{ sh *Shard }
+
+func (v shardForRemote) Position() cluster.Position { return v.sh.Position() }
+func (v shardForRemote) Deleting() bool             { return v.sh.Deleting() }
+func (v shardForRemote) ReportDamage(err error)     { v.sh.store.report(v.sh, "offload", err) }
+func (v shardForRemote) Scrub()                     { v.sh.store.scrubs.request(&v.sh.wantsScrub) }
+
+func (p *published) forRemote() remote.Published {
+	return remote.Published{Position: p.position, Floor: p.floor, Horizon: p.horizon}
+}
+
+func (v shardForRemote) Files() ([]*shardfile.File, remote.Published, error) {
+	files, p, err := v.sh.view()
+	return files, p.forRemote(), err
+}
+
+func (v shardForRemote) Pin(withState bool) (*remote.Checkpoint, error) {
+	sh := v.sh
+	sh.disk.Lock()
+	defer sh.disk.Unlock()
+	p, err := sh.pinLocked(withState)
+	if err != nil {
+		return nil, err
+	}
+	cp := &remote.Checkpoint{Published: p.forRemote(), Files: p.files, State: p.state, Moves: p.moves, Deleting: sh.Deleting()}
+	sh.reading(func() {
+		cp.History = sh.history
+		cp.Deletions = slices.DeleteFunc(slices.Clone(sh.deletions), func(d shardfile.Deletion) bool { return d.Index > p.position.Index })
+		cp.Dropped = sh.moves.DroppedAt
+		cp.Purged = sh.mover.AllPurged(sh.published.position.Index, sh.deletions.Last())
+	})
+	return cp, nil
+}
+
+func (v shardForRemote) Replace(old []*shardfile.File, added []shardfile.Spooled, removed uint64) (bool, error) {
+	sh := v.sh
+	sh.compacting.Lock()
+	defer sh.compacting.Unlock()
+	files, _, err := sh.view()
+	if err != nil {
+		return false, err
+	}
+	unchanged := shardfile.ContainsAll(files, old) && sh.LastRemoval() == removed
+	if !unchanged || !sh.mayCompact() {
+		return false, nil
+	}
+	return true, sh.replace(old, added...)
+}
+
+func (v shardForRemote) Example(keys []segment.Key, in segment.Range) (example string, err error) {
+	streams := segment.Removal{Keys: keys}
+	_, err = keysWhere(v.sh.Selection(nil, in.MinT, in.MaxT), func(s *Series) bool {
+		if example == "" && len(streams.Variants(s.key)) > 0 {
+			example = s.Labels().String()
+		}
+		return false
+	})
+	return example, err
 }

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -66,7 +67,7 @@ func (a *archive) copyFrom(peer *archive) {
 func (a *archive) rebuildFrom(peer *archive) bool {
 	lent := new(storetest.Bucket)
 	require.True(a.t, lent.Save(a.t, peer.Shard.Shard))
-	rebuilt, err := a.Rebuild(a.t.Context(), lent.Latest, lent)
+	rebuilt, err := a.Remote().Rebuild(a.t.Context(), lent.Latest, lent)
 	require.NoError(a.t, err)
 	return rebuilt
 }
@@ -74,7 +75,7 @@ func (a *archive) rebuildFrom(peer *archive) bool {
 func (a *archive) loseObject() {
 	o := a.bucket.Latest.Remote()[0]
 	a.bucket.Put(o, nil)
-	a.NoteMissing(o.Name())
+	a.Remote().NoteMissing(o.Name())
 }
 
 func TestAReturningReplicaKeepsTheLastCopy(t *testing.T) {
@@ -84,10 +85,10 @@ func TestAReturningReplicaKeepsTheLastCopy(t *testing.T) {
 	peer.loseObject()
 	away.copyFrom(peer)
 	peer.bucket.OnOpen(func(context.Context) error { return errors.New("it is down") })
-	require.ErrorIs(t, away.Follow(t.Context(), peer.bucket.Latest, false), objects.ErrBucket)
+	require.ErrorIs(t, away.Remote().Follow(t.Context(), peer.bucket.Latest, false), objects.ErrBucket)
 	peer.bucket.OnOpen(nil)
 	away.Reopen()
-	require.NoError(t, away.Follow(t.Context(), peer.bucket.Latest, false))
+	require.NoError(t, away.Remote().Follow(t.Context(), peer.bucket.Latest, false))
 	away.requireWhole()
 	require.True(t, peer.rebuildFrom(away))
 	peer.requireWhole()
@@ -98,11 +99,11 @@ func TestAReturningReplicaLetsGoOfWhatItHasReadBack(t *testing.T) {
 	logHorizon(peer)
 	peer.bucket.Lead(t, peer.Shard.Shard)
 	away.copyFrom(peer)
-	_, soon := away.WantsInventory()
+	_, soon := away.Remote().WantsInventory()
 	require.True(t, soon)
-	require.NoError(t, away.Follow(t.Context(), peer.bucket.Latest, false))
+	require.NoError(t, away.Remote().Follow(t.Context(), peer.bucket.Latest, false))
 	away.Reopen()
-	_, soon = away.WantsInventory()
+	_, soon = away.Remote().WantsInventory()
 	require.False(t, soon)
 	away.requireWhole()
 }
@@ -115,7 +116,7 @@ func TestAReplicaThatMissedASampleRebuildsNothing(t *testing.T) {
 	peer.loseObject()
 	require.False(t, peer.rebuildFrom(away))
 	away.copyFrom(peer)
-	require.ErrorContains(t, away.Follow(t.Context(), peer.bucket.Latest, false), "lack some samples")
+	require.ErrorContains(t, away.Remote().Follow(t.Context(), peer.bucket.Latest, false), "lack some samples")
 	_, _, err := away.sum()
 	require.ErrorIs(t, err, objects.ErrBucket, "never a partial answer")
 }
@@ -127,15 +128,15 @@ func TestALostObjectIsSavedAgainFromAReplica(t *testing.T) {
 	bucket.Lead(t, primary.Shard.Shard)
 	primary.loseObject()
 	require.True(t, primary.rebuildFrom(backup))
-	require.Empty(t, primary.LostObjects())
+	require.Empty(t, primary.Remote().LostObjects())
 	require.EqualValues(t, 3*archivePods*archiveRows, primary.Usage().Samples, "each sample is in one file")
 	primary.Reopen()
 	primary.requireWhole()
 	require.True(t, bucket.Save(t, primary.Shard.Shard))
 	bucket.Lead(t, primary.Shard.Shard)
-	require.NoError(t, backup.Follow(t.Context(), bucket.Latest, false))
+	require.NoError(t, backup.Remote().Follow(t.Context(), bucket.Latest, false))
 	for _, a := range []*archive{primary, backup} {
-		require.EqualValues(t, 2*archivePods*archiveRows, a.RemoteUsage().Samples)
+		require.EqualValues(t, 2*archivePods*archiveRows, a.Remote().Usage().Samples)
 		a.requireWhole()
 	}
 }
@@ -145,17 +146,17 @@ func TestAPrimaryWithAStaleStubRebuildsItFromTheBucket(t *testing.T) {
 	logHorizon(peer, away)
 	bucket := peer.bucket
 	bucket.Lead(t, peer.Shard.Shard)
-	require.NoError(t, away.Follow(t.Context(), bucket.Latest, false))
+	require.NoError(t, away.Remote().Follow(t.Context(), bucket.Latest, false))
 	deleteInstance(peer, away)
 	bucket.Lead(t, peer.Shard.Shard)
 	bucket.Collect()
 
-	require.ErrorIs(t, away.Follow(t.Context(), bucket.Latest, true), fs.ErrNotExist)
+	require.ErrorIs(t, away.Remote().Follow(t.Context(), bucket.Latest, true), fs.ErrNotExist)
 	require.False(t, bucket.Save(t, away.Shard.Shard))
-	rebuilt, err := away.Rebuild(t.Context(), bucket.Latest, bucket)
+	rebuilt, err := away.Remote().Rebuild(t.Context(), bucket.Latest, bucket)
 	require.NoError(t, err)
 	require.True(t, rebuilt)
-	require.NoError(t, away.Follow(t.Context(), bucket.Latest, true))
+	require.NoError(t, away.Remote().Follow(t.Context(), bucket.Latest, true))
 	require.True(t, bucket.Save(t, away.Shard.Shard))
 	wantSamples, wantSum, err := peer.sum()
 	require.NoError(t, err)
@@ -177,10 +178,10 @@ func fullTwins(t *testing.T, memory int64) (a, b *archive) {
 func TestFilesLeaveADiskWithNoRoomToSpare(t *testing.T) {
 	const oneFile = archivePods * archiveRows * 12
 	primary, backup := fullTwins(t, oneFile)
-	require.ErrorContains(t, primary.PrepareOffload(t.Context()), "no room", "the second file waits for the memory")
+	require.ErrorContains(t, primary.Remote().PrepareOffload(t.Context()), "no room", "the second file waits for the memory")
 	require.True(t, primary.bucket.Save(t, primary.Shard.Shard))
 	primary.bucket.Lead(t, primary.Shard.Shard)
-	require.NoError(t, backup.Follow(t.Context(), primary.bucket.Latest, false))
+	require.NoError(t, backup.Remote().Follow(t.Context(), primary.bucket.Latest, false))
 	for _, a := range []*archive{primary, backup} {
 		require.EqualValues(t, archivePods*archiveRows, a.Usage().Samples)
 		a.requireWhole()
@@ -189,7 +190,7 @@ func TestFilesLeaveADiskWithNoRoomToSpare(t *testing.T) {
 
 func TestKnownAFileThatFitsNeitherDiskNorMemoryStays(t *testing.T) {
 	primary, _ := fullTwins(t, 1<<10)
-	knownbug.Open(t, "large-file-stays-on-full-disk", primary.PrepareOffload(t.Context()))
+	knownbug.Open(t, "large-file-stays-on-full-disk", primary.Remote().PrepareOffload(t.Context()))
 }
 
 func TestALateWriteNeedsNoRoomInTheCache(t *testing.T) {
@@ -248,7 +249,7 @@ func TestTheLossOfOneObjectCostsOnlyItsSamples(t *testing.T) {
 			a.Offload(a.bucket, int64(i+1))
 		}
 	}
-	snapshot, err := a.Snapshot(a.bucket.Latest)
+	snapshot, err := a.Remote().Snapshot(a.bucket.Latest)
 	require.NoError(t, err)
 	require.NoError(t, snapshot.AddDuplicates(a.bucket.Latest))
 	for _, o := range snapshot.Objects() {
@@ -258,7 +259,7 @@ func TestTheLossOfOneObjectCostsOnlyItsSamples(t *testing.T) {
 			a.bucket.Put(o, data)
 		}
 	}
-	whole, err := store.DecodeInventory(snapshot.Append(nil))
+	whole, err := remote.DecodeInventory(snapshot.Append(nil))
 	require.NoError(t, err)
 	require.Len(t, whole.Remote(), 2)
 	for _, o := range whole.Objects() {
@@ -284,7 +285,7 @@ func TestTheLossOfOneObjectCostsOnlyItsSamples(t *testing.T) {
 func TestACatalogsDuplicateHasTheSameBytesEachTime(t *testing.T) {
 	a, _ := twins(t, store.Options{})
 	for range 5 {
-		snapshot, err := a.Snapshot(nil)
+		snapshot, err := a.Remote().Snapshot(nil)
 		require.NoError(t, err)
 		require.NoError(t, snapshot.AddDuplicates(nil))
 		require.Len(t, snapshot.Duplicates(), 4)

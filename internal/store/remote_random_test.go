@@ -41,7 +41,7 @@ func TestRemoteFilesMatchTheModel(t *testing.T) {
 				r.catchUp(s.log)
 				checkReads(t, r.Shard, s.m, s.w)
 				checkStrips(t, r.Shard, s.m, s.w)
-				remote += r.RemoteUsage().Samples
+				remote += r.Remote().Usage().Samples
 			}
 		}
 		require.Positive(t, remote)
@@ -85,12 +85,12 @@ func TestRebuiltFilesMatchTheModel(t *testing.T) {
 func (s *tieredShard) rebuildSome(r, lender *replica) bool {
 	for _, o := range s.bucket.Latest.Remote() {
 		if s.w.IntN(3) == 0 {
-			r.NoteMissing(o.Name())
+			r.Remote().NoteMissing(o.Name())
 		}
 	}
 	lent := new(storetest.Bucket)
 	lent.Save(s.t, lender.Shard)
-	rebuilt, err := r.Rebuild(s.t.Context(), lent.Latest, lent)
+	rebuilt, err := r.Remote().Rebuild(s.t.Context(), lent.Latest, lent)
 	require.NoError(s.t, err)
 	return rebuilt
 }
@@ -130,7 +130,7 @@ func (s *tieredShard) disturb() {
 		case n < 45 && i == 0:
 			s.bucket.Lead(t, r.Shard)
 		case n < 45:
-			require.NoError(t, r.Follow(t.Context(), s.bucket.Latest, false))
+			require.NoError(t, r.Remote().Follow(t.Context(), s.bucket.Latest, false))
 		case n < 47:
 			r.crash()
 		}

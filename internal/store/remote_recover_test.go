@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -55,7 +56,7 @@ func TestAReturningReplicaThatMissedADeletionKeepsTheLastCopy(t *testing.T) {
 				peer.loseObject()
 				require.False(t, peer.rebuildFrom(away), "deleted samples must not come back")
 				away.copyFrom(peer)
-				require.NoError(t, away.Follow(t.Context(), peer.bucket.Latest, false))
+				require.NoError(t, away.Remote().Follow(t.Context(), peer.bucket.Latest, false))
 				requireSame(away)
 				require.True(t, peer.rebuildFrom(away))
 				peer.Reopen()
@@ -80,9 +81,9 @@ func TestAReturningReplicaBringsNoReplacedValueBack(t *testing.T) {
 		requireSame := peer.requireSum()
 		peer.loseObject()
 		away.copyFrom(peer)
-		err := away.Follow(t.Context(), peer.bucket.Latest, false)
+		err := away.Remote().Follow(t.Context(), peer.bucket.Latest, false)
 		if isInObject {
-			require.ErrorIs(t, err, store.ErrTooFew, "although the count is right")
+			require.ErrorIs(t, err, remote.ErrTooFew, "although the count is right")
 		} else {
 			require.NoError(t, err)
 			requireSame(away)
@@ -96,9 +97,9 @@ func TestALastCopyThatLacksASeriesServesOnceThatIsDeleted(t *testing.T) {
 	peer.Offload(peer.bucket, 3*archiveRows)
 	peer.loseObject()
 	away.copyFrom(peer)
-	require.ErrorContains(t, away.Follow(t.Context(), peer.bucket.Latest, false), "pod-9-0")
+	require.ErrorContains(t, away.Remote().Follow(t.Context(), peer.bucket.Latest, false), "pod-9-0")
 	away.deleteBetween("pod", "pod-9-0", 0, math.MaxInt64)
-	require.NoError(t, away.Follow(t.Context(), peer.bucket.Latest, false))
+	require.NoError(t, away.Remote().Follow(t.Context(), peer.bucket.Latest, false))
 	away.requireWhole()
 }
 
@@ -111,7 +112,7 @@ func TestRecoveredFilesMatchTheModel(t *testing.T) {
 		for range 3 {
 			s.replicas = append(s.replicas, newReplica(t, t.TempDir()).using(s.bucket))
 		}
-		var donors []*store.Inventory
+		var donors []*remote.Inventory
 		for range 200 {
 			s.write()
 			s.disturb()
@@ -120,14 +121,14 @@ func TestRecoveredFilesMatchTheModel(t *testing.T) {
 				continue
 			}
 			donors = append(donors, s.bucket.Latest)
-			lost := r.RemoteObjects()
+			lost := r.Remote().Objects()
 			for _, name := range lost {
-				r.NoteMissing(name)
+				r.Remote().NoteMissing(name)
 			}
-			if err := r.Recover(t.Context(), donors[s.w.IntN(len(donors))]); err != nil {
-				require.ErrorIs(t, err, store.ErrTooFew)
+			if err := r.Remote().Recover(t.Context(), donors[s.w.IntN(len(donors))]); err != nil {
+				require.ErrorIs(t, err, remote.ErrTooFew)
 			}
-			if len(r.RemoteObjects()) < len(lost) {
+			if len(r.Remote().Objects()) < len(lost) {
 				recovered.Add(1)
 				r.catchUp(s.log)
 				checkEverything(t, r.Shard, s.m, s.w)
@@ -148,8 +149,8 @@ func recoverBesideLate(t *testing.T, late ...int64) ([]int64, error) {
 		a.Offload(a.bucket, 40)
 	}
 	later.bucket.Attach(old.Store)
-	old.NoteMissing(old.RemoteObjects()[0])
-	if err := old.Recover(t.Context(), later.bucket.Latest); err != nil {
+	old.Remote().NoteMissing(old.Remote().Objects()[0])
+	if err := old.Remote().Recover(t.Context(), later.bucket.Latest); err != nil {
 		return nil, err
 	}
 	found, err := old.Select(nil, nil, 0, 40)

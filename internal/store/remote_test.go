@@ -101,7 +101,7 @@ func TestOldSamplesLeaveTheDiskAndAreReadThroughTheCache(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		a := newArchive(t, 3, store.Options{})
 		require.Zero(t, a.Usage().Samples)
-		require.Less(t, a.Usage().Bytes, a.RemoteUsage().Bytes/50)
+		require.Less(t, a.Usage().Bytes, a.Remote().Usage().Bytes/50)
 		a.requireWhole()
 		require.Positive(t, a.waits.Load())
 		synctest.Wait()
@@ -121,7 +121,7 @@ func TestRemoteFilesAreReadWithHardlyAnyCache(t *testing.T) {
 
 func TestRemoteFilesMerge(t *testing.T) {
 	a := newArchive(t, 9, store.Options{})
-	require.EqualValues(t, 3, a.RemoteUsage().Files)
+	require.EqualValues(t, 3, a.Remote().Usage().Files)
 	a.bucket.Collect()
 	a.requireWhole()
 }
@@ -196,7 +196,7 @@ func TestADamagedObjectIsNamedAndNeverCached(t *testing.T) {
 					a.writePeriod()
 					a.Offload(a.bucket, int64(a.periods*archiveRows))
 				}
-				require.EqualValues(t, 3, a.RemoteUsage().Files, "the other files go on leaving and merging")
+				require.EqualValues(t, 3, a.Remote().Usage().Files, "the other files go on leaving and merging")
 				a.bucket.Put(object, whole)
 				a.requireWhole()
 			})
@@ -211,16 +211,16 @@ func TestNothingLeavesTheDiskUntilItHasBeenReadBack(t *testing.T) {
 	a.Flush()
 	a.Entry(batch.Horizon{Time: archiveRows, Index: a.Position().Index}.Entry())
 	a.Flush()
-	require.NoError(t, a.PrepareOffload(t.Context()))
+	require.NoError(t, a.Remote().PrepareOffload(t.Context()))
 	require.True(t, a.bucket.Save(t, a.Shard.Shard))
 
 	a.bucket.OnOpen(func(context.Context) error { return errors.New("it is down") })
-	require.ErrorIs(t, a.Follow(t.Context(), a.bucket.Latest, true), objects.ErrBucket)
+	require.ErrorIs(t, a.Remote().Follow(t.Context(), a.bucket.Latest, true), objects.ErrBucket)
 	a.bucket.OnOpen(nil)
 	object := a.bucket.Latest.Remote()[0]
 	a.bucket.Bytes(object)[100]++
-	require.ErrorIs(t, a.Follow(t.Context(), a.bucket.Latest, true), objects.ErrDamaged)
-	require.Zero(t, a.RemoteUsage().Files)
+	require.ErrorIs(t, a.Remote().Follow(t.Context(), a.bucket.Latest, true), objects.ErrDamaged)
+	require.Zero(t, a.Remote().Usage().Files)
 
 	a.bucket.Save(t, a.Shard.Shard)
 	require.NotContains(t, a.bucket.Latest.Objects(), object)
@@ -231,13 +231,13 @@ func TestNothingLeavesTheDiskUntilItHasBeenReadBack(t *testing.T) {
 
 func TestDeletedAndExpiredSamplesLeaveTheBucket(t *testing.T) {
 	a := newArchive(t, 2, store.Options{})
-	before := a.RemoteUsage()
+	before := a.Remote().Usage()
 	half := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "instance", "[0-3]")}
 	a.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{half}, MaxT: math.MaxInt64}).Append(nil))
 	a.Flush()
 	a.bucket.Lead(t, a.Shard.Shard)
-	require.Equal(t, before.Samples/2, a.RemoteUsage().Samples)
-	require.InEpsilon(t, before.Bytes/2, a.RemoteUsage().Bytes, 0.05)
+	require.Equal(t, before.Samples/2, a.Remote().Usage().Samples)
+	require.InEpsilon(t, before.Bytes/2, a.Remote().Usage().Bytes, 0.05)
 	for _, o := range a.bucket.Latest.Objects() {
 		require.False(t, bytes.Contains(a.bucket.Bytes(o), []byte("pod-0-31")))
 	}
@@ -247,7 +247,7 @@ func TestDeletedAndExpiredSamplesLeaveTheBucket(t *testing.T) {
 	require.NoError(t, a.Compact())
 	a.bucket.Lead(t, a.Shard.Shard)
 	require.Len(t, a.bucket.Latest.Remote(), 1)
-	require.Equal(t, before.Samples/4, a.RemoteUsage().Samples)
+	require.Equal(t, before.Samples/4, a.Remote().Usage().Samples)
 }
 
 func TestACopyTakesOnlyTheLocalPart(t *testing.T) {
@@ -260,7 +260,7 @@ func TestACopyTakesOnlyTheLocalPart(t *testing.T) {
 		return reply, nil
 	})
 	require.NoError(t, err)
-	require.Less(t, int64(copied), a.RemoteUsage().Bytes/50)
+	require.Less(t, int64(copied), a.Remote().Usage().Bytes/50)
 	a.bucket.Attach(peer)
 	a.requireWhole()
 }
@@ -286,7 +286,7 @@ func TestTheHorizonFollowsTheLocalRetention(t *testing.T) {
 	a.Flush()
 	a.bucket.Lead(t, a.Shard.Shard)
 	require.EqualValues(t, archivePods*archiveRows, a.Usage().Samples)
-	require.EqualValues(t, archivePods*archiveRows, a.RemoteUsage().Samples)
+	require.EqualValues(t, archivePods*archiveRows, a.Remote().Usage().Samples)
 }
 
 func TestAnOTLPSenderMayResendSamplesThatAreRemote(t *testing.T) {
@@ -317,7 +317,7 @@ func TestABackupWithALaterCheckpointWantsTheInventory(t *testing.T) {
 	a.writePeriod()
 	a.Entry(horizon.Entry())
 	a.Flush()
-	_, soon := a.WantsInventory()
+	_, soon := a.Remote().WantsInventory()
 	require.True(t, soon)
 }
 
@@ -333,7 +333,7 @@ func TestALostObjectIsDamageOnlyOnceAPeerHasSavedTheShardWithoutIt(t *testing.T)
 
 	peer.bucket.Attach(a.Store) // It is like a copy of the bucket from before the offload.
 	for range 2 {
-		err := a.Follow(t.Context(), peer.bucket.Latest, false)
+		err := a.Remote().Follow(t.Context(), peer.bucket.Latest, false)
 		require.ErrorIs(t, err, objects.ErrBucket)
 		require.NotErrorIs(t, err, store.ErrCorrupt)
 	}
@@ -344,5 +344,5 @@ func TestALostObjectIsDamageOnlyOnceAPeerHasSavedTheShardWithoutIt(t *testing.T)
 		replica.Flush()
 	}
 	peer.bucket.Save(t, peer.Shard.Shard)
-	require.ErrorIs(t, a.Follow(t.Context(), peer.bucket.Latest, false), store.ErrCorrupt)
+	require.ErrorIs(t, a.Remote().Follow(t.Context(), peer.bucket.Latest, false), store.ErrCorrupt)
 }

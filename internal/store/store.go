@@ -25,7 +25,7 @@ import (
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/pairs"
-	"harborline.example/tidemark/internal/store/shardfile"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -84,12 +84,8 @@ type Store struct {
 	exemplarShare            exemplarShare
 	findings                 findings
 
-	bucket      atomic.Pointer[bucket] // or nil
-	fetcher     *objects.Fetcher
+	tier        *remote.Tier
 	hasHorizons atomic.Bool // some shard has had one
-	// offloadBytes is the memory that workspaces have reserved.
-	offloadBytes    atomic.Int64
-	maxOffloadBytes int64
 
 	mu   sync.Mutex
 	open map[cluster.ShardID]*Shard
@@ -112,7 +108,6 @@ func Open(dir string, opts Options) (*Store, error) {
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64),
 	}
-	s.maxOffloadBytes = cmp.Or(opts.MaxOffloadBytes, shardfile.MaxBytes)
 	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)
 	s.exemplarShare.budget = cmp.Or(opts.MaxExemplarBytes, math.MaxInt64)
 	if opts.SyncDir != nil {
@@ -128,7 +123,8 @@ func Open(dir string, opts Options) (*Store, error) {
 	}
 	s.tmpDir()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.fetcher = objects.NewFetcher(s.ctx, objects.Options{CacheBytes: opts.CacheBytes, Dir: s.tmpDir, Spare: s.spareBytes, Waiting: opts.Waiting, Registerer: opts.Registerer})
+	fetcher := objects.NewFetcher(s.ctx, objects.Options{CacheBytes: opts.CacheBytes, Dir: s.tmpDir, Spare: s.spareBytes, Waiting: opts.Waiting, Registerer: opts.Registerer})
+	s.tier = remote.NewTier(diskForRemote{s}, fetcher, opts.MaxOffloadBytes, s.log)
 	s.register(promauto.With(opts.Registerer))
 	for range compactors {
 		s.workers.Go(s.compactLoop)
@@ -155,7 +151,7 @@ func (s *Store) register(with promauto.Factory) {
 	gauge("file_samples", "Samples in the files in use.", func(u Usage) int64 { return u.Samples })
 	gauge("unflushed_bytes", "Memory held by samples that are in no file yet.", func(u Usage) int64 { return u.Unflushed })
 	s.registerExemplars(with)
-	s.registerRemote(with)
+	s.tier.Register(with)
 	s.merged = with.NewCounter(prometheus.CounterOpts{Name: "tidemark_store_compacted_bytes_total", Help: "Bytes written by compaction."})
 }
 
@@ -166,7 +162,7 @@ func (s *Store) Close() error {
 		s.closeShard(sh.id)
 	}
 	s.workers.Wait()
-	s.fetcher.Close()
+	s.tier.Close()
 	return nil
 }
 
@@ -206,6 +202,7 @@ func (s *Store) openShards() []*Shard {
 func (s *Store) newShard(id cluster.ShardID) *Shard {
 	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), nextEvent: new(loggedEvent), state: emptyState(), published: nothingPublished()}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
+	sh.remote = s.tier.Keeper(shardForRemote{sh}, id, sh.dir)
 	sh.mover = moves.NewMover(&sh.moves, shardForMoves{slotView{sh}})
 	sh.chooser = pairs.NewChooser(&sh.replicas, &shardForPairs{liveForPairs{&sh.state}, sh}, sh.mu.RLocker(), &sh.floor)
 	sh.arrivals.since = time.Now().UnixMilli()
@@ -229,7 +226,7 @@ func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
 	}
 	sh.weighExemplars()
 	sh.raiseHorizon(sh.horizon)
-	sh.attachSources(sh.files)
+	sh.remote.Attach(sh.files)
 	s.open[id] = sh
 	if len(sh.files) > 0 || !sh.moves.IsZero() { // Only a compaction finds out what has been purged.
 		s.compactions.request(&sh.wantsCompaction)

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 )
 
 // If the bucket loses the object of a remote file, some replica may not have given those samples up yet. The primary borrows a
@@ -27,16 +28,16 @@ const (
 
 // loan is a snapshot that a primary may read.
 type loan struct {
-	snapshot *store.Snapshot
+	snapshot *remote.Snapshot
 	expiry   *time.Timer
 }
 
 // follow is Shard.Follow, and rebuilds the files whose objects turn out to be lost.
-func (j job) follow(ctx context.Context, inv *store.Inventory, isPrimary bool) error {
-	err := j.copy.Follow(ctx, inv, isPrimary)
-	rebuilt, failed := j.copy.Rebuild(ctx, inv, j.place)
+func (j job) follow(ctx context.Context, inv *remote.Inventory, isPrimary bool) error {
+	err := j.copy.Remote().Follow(ctx, inv, isPrimary)
+	rebuilt, failed := j.copy.Remote().Rebuild(ctx, inv, j.place)
 	if rebuilt {
-		err = j.copy.Follow(ctx, inv, isPrimary)
+		err = j.copy.Remote().Follow(ctx, inv, isPrimary)
 	}
 	if !isPrimary {
 		return errors.Join(err, failed)
@@ -50,7 +51,7 @@ func (j job) follow(ctx context.Context, inv *store.Inventory, isPrimary bool) e
 }
 
 func (j job) borrow(ctx context.Context, from cluster.Member) error {
-	ask := controlapi.AskLoan{Cluster: j.m.Cluster, Shard: j.shard.id, Lost: j.copy.LostObjects()}
+	ask := controlapi.AskLoan{Cluster: j.m.Cluster, Shard: j.shard.id, Lost: j.copy.Remote().LostObjects()}
 	if len(ask.Lost) == 0 {
 		return nil
 	}
@@ -59,7 +60,7 @@ func (j job) borrow(ctx context.Context, from cluster.Member) error {
 	if err != nil || len(encoded) == 0 {
 		return err
 	}
-	inv, err := store.DecodeInventory(encoded)
+	inv, err := remote.DecodeInventory(encoded)
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,7 @@ func (j job) borrow(ctx context.Context, from cluster.Member) error {
 		return err
 	}
 	lender.remote = inv.Remote()
-	_, err = j.copy.Rebuild(ctx, inv, lender)
+	_, err = j.copy.Remote().Rebuild(ctx, inv, lender)
 	return err
 }
 
@@ -116,10 +117,10 @@ func (u *Uploader) serveLend(_ context.Context, ask controlapi.AskLoan, _ []byte
 	if m == nil || m.Cluster != ask.Cluster || sh == nil {
 		return none, nil, nil
 	}
-	if !slices.ContainsFunc(ask.Lost, func(name string) bool { return !sh.NeedsObject(name) }) {
+	if !slices.ContainsFunc(ask.Lost, func(name string) bool { return !sh.Remote().NeedsObject(name) }) {
 		return none, nil, nil
 	}
-	snapshot, err := sh.Snapshot(nil)
+	snapshot, err := sh.Remote().Snapshot(nil)
 	if err != nil {
 		return none, nil, err
 	}

@@ -7,8 +7,8 @@ import (
 
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 )
 
 // A shard builds on a head only if it descends from that head, and replaces any other only on an operator's word.
@@ -55,11 +55,11 @@ func (j job) hasForgotten(saved *chain.Manifest) bool {
 // into others, and deleted them. Their samples are then in that future's head.
 func (j job) recoverDropped(ctx context.Context, head *chain.Manifest) {
 	attempt := recovery{head.Number, j.copy.LastRemoval()}
-	if j.copy.RemoteUsage().Files == 0 || j.shard.hopeless == attempt {
+	if j.copy.Remote().Usage().Files == 0 || j.shard.hopeless == attempt {
 		return
 	}
 	j.inOffloadTurn(ctx, func() error {
-		inv, err := store.DecodeInventory(head.Inventory)
+		inv, err := remote.DecodeInventory(head.Inventory)
 		if err != nil {
 			return err
 		}
@@ -67,13 +67,13 @@ func (j job) recoverDropped(ctx context.Context, head *chain.Manifest) {
 		if err != nil {
 			return err
 		}
-		for _, name := range j.copy.RemoteObjects() {
+		for _, name := range j.copy.Remote().Objects() {
 			if _, found := stored[name]; !found {
-				j.copy.NoteMissing(name)
+				j.copy.Remote().NoteMissing(name)
 			}
 		}
-		err = j.copy.Recover(ctx, inv)
-		if errors.Is(err, store.ErrTooFew) && !errors.Is(err, objects.ErrBucket) {
+		err = j.copy.Remote().Recover(ctx, inv)
+		if errors.Is(err, remote.ErrTooFew) && !errors.Is(err, objects.ErrBucket) {
 			j.shard.hopeless = attempt
 		}
 		return err
@@ -91,7 +91,7 @@ func isOwn(manifest *chain.Manifest, m *cluster.Map) bool {
 }
 
 // inventoryOf returns nil unless the manifest's position is sure to mean the same in this cluster.
-func (j job) inventoryOf(manifest *chain.Manifest) (*store.Inventory, error) {
+func (j job) inventoryOf(manifest *chain.Manifest) (*remote.Inventory, error) {
 	if !isOwn(manifest, j.m) || j.hasForgotten(manifest) {
 		return nil, nil
 	}
@@ -99,5 +99,5 @@ func (j job) inventoryOf(manifest *chain.Manifest) (*store.Inventory, error) {
 		return nil, nil
 	}
 	j.place.learn(manifest.Shard, manifest.Objects)
-	return store.DecodeInventory(manifest.Inventory)
+	return remote.DecodeInventory(manifest.Inventory)
 }

@@ -85,19 +85,19 @@ func (s spareObjects) Open(ctx context.Context, id cluster.ShardID, o objects.Ob
 
 // loadFromAny loads a shard after a loss. An object counts as missing or damaged only if no bucket has a sound copy.
 func (u *Uploader) loadFromAny(ctx context.Context, first *place, id cluster.ShardID, load func(objects.Reader) error) error {
-	objects := spareObjects{ownObjects{u, first}, map[string][]*place{}}
+	spares := spareObjects{ownObjects{u, first}, map[string][]*place{}}
 	for {
-		err := load(objects)
+		err := load(spares)
 		bad, ok := errors.AsType[*objects.Error](err)
 		if !ok || !bad.Lasting() {
 			return err
 		}
 		name := bad.Object.Name()
-		spare := u.listOthers(ctx, id, append([]*place{first}, objects.tried[name]...)...)[name]
+		spare := u.listOthers(ctx, id, append([]*place{first}, spares.tried[name]...)...)[name]
 		if spare == nil {
 			return err
 		}
-		objects.tried[name] = append(objects.tried[name], spare)
+		spares.tried[name] = append(spares.tried[name], spare)
 	}
 }
 

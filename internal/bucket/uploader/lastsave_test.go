@@ -14,8 +14,8 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/host"
 )
@@ -48,7 +48,7 @@ func newBuckets(t *testing.T) *buckets {
 func (b *buckets) save(grids []*cluster.Grid, dirs ...string) cluster.Position {
 	b.shard.Append(labels.FromStrings("__name__", "m"), int64(b.shard.Position().Index), 1)
 	b.shard.Flush()
-	s, err := b.shard.Snapshot(nil)
+	s, err := b.shard.Remote().Snapshot(nil)
 	require.NoError(b.t, err)
 	d := chain.Draft{Cluster: "c", Checkpoint: chain.Checkpoint{Lineage: "c", Position: s.Position, Inventory: s.Append(nil), Grids: grids}}
 	d.Settings = b.m.Settings()
@@ -73,12 +73,12 @@ func (b *buckets) save(grids []*cluster.Grid, dirs ...string) cluster.Position {
 
 // load returns the position that the shard goes on from after a loss.
 func (b *buckets) load() (from cluster.Position, _ error) {
-	err := b.u.Seed(b.t.Context(), host.Seeding{Map: b.m, Progress: func(int) {}, Load: func(inv *store.Inventory, from objects.Reader, allLocal bool) error {
+	err := b.u.Seed(b.t.Context(), host.Seeding{Map: b.m, Progress: func(int) {}, Load: func(inv *remote.Inventory, reader objects.Reader, allLocal bool) error {
 		im, err := storetest.NewStore(b.t).Import(0, false)
 		require.NoError(b.t, err)
 		defer im.Close()
 		from = inv.Position
-		return im.Restore(b.t.Context(), inv, from, allLocal)
+		return im.Restore(b.t.Context(), inv, reader, allLocal)
 	}})
 	return from, err
 }

@@ -13,7 +13,7 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/host"
 )
@@ -152,7 +152,7 @@ func (u *Uploader) savedCopies(ctx context.Context, m *cluster.Map, id cluster.S
 		if generation >= before || !isMember || !isOwn(manifest, m) {
 			continue
 		}
-		inv, err := store.DecodeInventory(manifest.Inventory)
+		inv, err := remote.DecodeInventory(manifest.Inventory)
 		if err != nil {
 			return nil, fmt.Errorf("the manifest of shard %d: %w", id, err)
 		}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/bucket/chain"
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/remote"
 )
 
 // Old files leave a node in two steps. The primary saves them in their remote form, and then each replica follows that manifest.
@@ -17,7 +17,7 @@ const (
 )
 
 func (j job) offloadDue() bool {
-	wants, soon := j.copy.WantsInventory()
+	wants, soon := j.copy.Remote().WantsInventory()
 	if !soon {
 		j.shard.offload.pause = 0
 	}
@@ -27,10 +27,10 @@ func (j job) offloadDue() bool {
 func (j job) delayOffload() { j.shard.offload.delay(j.u.tickPeriod(), j.u.host.CheckpointEvery()/2) }
 
 // prepareOffload is the primary's step before a snapshot. It is left for later if the snapshot is urgent.
-func (j job) prepareOffload(ctx context.Context, previous *store.Inventory) {
+func (j job) prepareOffload(ctx context.Context, previous *remote.Inventory) {
 	undelayed := j.shard.offload
 	j.delayOffload()
-	if wants, _ := j.copy.WantsInventory(); !wants || previous == nil {
+	if wants, _ := j.copy.Remote().WantsInventory(); !wants || previous == nil {
 		return
 	}
 	j.inOffloadTurn(ctx, func() error {
@@ -44,7 +44,7 @@ func (j job) prepareOffload(ctx context.Context, previous *store.Inventory) {
 		if j.u.bucketMayMove() {
 			return nil
 		}
-		return j.copy.PrepareOffload(ctx)
+		return j.copy.Remote().PrepareOffload(ctx)
 	})
 }
 
@@ -57,7 +57,7 @@ func (u *Uploader) bucketMayMove() bool {
 // followPrimary is the job of every other replica.
 func (j job) followPrimary(ctx context.Context) {
 	j.delayOffload()
-	var inv *store.Inventory
+	var inv *remote.Inventory
 	var head chain.Head
 	err := j.u.saves.do(ctx, func() (err error) {
 		head, err = j.head(ctx)
@@ -74,8 +74,8 @@ func (j job) followPrimary(ctx context.Context) {
 	}
 }
 
-func (j job) followInventory(ctx context.Context, inv *store.Inventory, isPrimary bool) {
-	if wants, _ := j.copy.WantsInventory(); !wants {
+func (j job) followInventory(ctx context.Context, inv *remote.Inventory, isPrimary bool) {
+	if wants, _ := j.copy.Remote().WantsInventory(); !wants {
 		return
 	}
 	before := j.copy.Usage().Bytes

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 )
 
 const (
@@ -184,7 +185,7 @@ func (j job) noteHead(m *chain.Manifest, hasSpare bool) {
 }
 
 // snapshot returns nil if the bucket has a later checkpoint than this copy, and none is needed yet.
-func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
+func (j job) snapshot(previous *remote.Inventory) (*remote.Snapshot, error) {
 	p := j.progress()
 	goal, urgent := j.goal(&p)
 	if urgent || len(p.unusable()) > 0 {
@@ -195,13 +196,13 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 	if p.through(j.copy.Durable()) == 0 {
 		return nil, nil
 	}
-	snapshot, err := j.copy.Snapshot(previous)
+	snapshot, err := j.copy.Remote().Snapshot(previous)
 	if errors.Is(err, store.ErrOutdated) {
 		return nil, nil
 	}
 	if err == nil && len(p.unusable()) > 0 { // What was lost may be a former primary's file.
 		previous = nil
-		snapshot, err = j.copy.Snapshot(nil)
+		snapshot, err = j.copy.Remote().Snapshot(nil)
 	}
 	if err == nil {
 		err = snapshot.AddDuplicates(previous)
@@ -209,7 +210,7 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 	return snapshot, err
 }
 
-func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
+func (j job) draft(ctx context.Context, s *remote.Snapshot) chain.Draft {
 	p := j.progress()
 	d := chain.Draft{Checkpoint: movesOf(s.Moves()).Checkpoint, Cluster: j.m.Cluster, Lost: p.unusable(), Spare: j.writesSpares()}
 	d.Grids = latestGrids(d.Grids, j.shard.id, j.m)
@@ -266,7 +267,7 @@ func (j job) collect(ctx context.Context, head chain.Head, isAsked bool) (listed
 			j.u.locked(func() { j.shard.lost = lost })
 		}
 		for _, ref := range lost {
-			j.copy.NoteMissing(ref.Name)
+			j.copy.Remote().NoteMissing(ref.Name)
 		}
 		return err
 	})

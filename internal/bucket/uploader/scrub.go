@@ -136,7 +136,7 @@ func (p *progress) setFlaw(ref chain.Ref, err error) {
 func (j job) noteDamage() {
 	for _, f := range j.progress().flaws {
 		if errors.Is(f.err, chain.ErrDamaged) {
-			j.copy.NoteDamaged(f.ref.Name)
+			j.copy.Remote().NoteDamaged(f.ref.Name)
 		}
 	}
 }

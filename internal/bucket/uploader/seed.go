@@ -14,8 +14,8 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/pulse"
-	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/host"
 )
@@ -153,7 +153,7 @@ func requireStored(ctx context.Context, p *place, id cluster.ShardID, all []obje
 func (u *Uploader) loadManifest(ctx context.Context, p *place, manifest *chain.Manifest, skipped []string, req host.Seeding,
 	allLocal bool,
 ) *controlapi.LoadFailure {
-	inv, err := store.DecodeInventory(manifest.Inventory)
+	inv, err := remote.DecodeInventory(manifest.Inventory)
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: fmt.Sprintf("the manifest of shard %d: %v", req.Shard, err)}
 	}
@@ -254,7 +254,7 @@ type countedObjects struct {
 }
 
 func (c countedObjects) Open(ctx context.Context, id cluster.ShardID, o objects.Object, offset, length int64) (io.ReadCloser, error) {
-	r, err := c.Objects.Open(ctx, id, o, offset, length)
+	r, err := c.Reader.Open(ctx, id, o, offset, length)
 	if err != nil {
 		return nil, err
 	}

@@ -74,3 +74,11 @@ func MayRepeat(files []*File, s Stretch) (segments []*segment.Segment) {
 	}
 	return segments
 }
+
+// UpTo returns the files that belong to the checkpoint at an index.
+func UpTo(files []*File, index uint64) []*File {
+	if i := slices.IndexFunc(files, func(f *File) bool { return f.Index > index }); i >= 0 {
+		return files[:i:i]
+	}
+	return files
+}

@@ -18,12 +18,13 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 )
 
 // Bucket holds the snapshots of one shard in memory. The zero value is empty.
 type Bucket struct {
-	Latest   *store.Inventory // nil before the first Save
-	Uploaded int64            // bytes
+	Latest   *remote.Inventory // nil before the first Save
+	Uploaded int64             // bytes
 
 	mu       sync.Mutex
 	objects  map[objects.Object][]byte
@@ -35,12 +36,12 @@ type Bucket struct {
 // shard has a remote file that the bucket no longer names.
 func (b *Bucket) Save(tb testing.TB, sh *store.Shard) bool {
 	tb.Helper()
-	snapshot, err := sh.Snapshot(b.Latest)
+	snapshot, err := sh.Remote().Snapshot(b.Latest)
 	if errors.Is(err, store.ErrOutdated) {
 		return false
 	}
 	check(tb, err)
-	named := cmp.Or(b.Latest, new(store.Inventory)).Objects()
+	named := cmp.Or(b.Latest, new(remote.Inventory)).Objects()
 	for _, o := range snapshot.Objects() {
 		if slices.Contains(named, o) {
 			continue
@@ -54,7 +55,7 @@ func (b *Bucket) Save(tb testing.TB, sh *store.Shard) bool {
 		b.Put(o, data)
 		b.Uploaded += o.Size
 	}
-	b.Latest, err = store.DecodeInventory(snapshot.Append(nil))
+	b.Latest, err = remote.DecodeInventory(snapshot.Append(nil))
 	check(tb, err)
 	return true
 }
@@ -125,10 +126,10 @@ func (b *Bucket) Attach(s *store.Store) { s.UseBucket(b, math.MaxInt64) }
 // Lead does one round of a primary's work.
 func (b *Bucket) Lead(tb testing.TB, sh *store.Shard) {
 	tb.Helper()
-	check(tb, sh.Follow(tb.Context(), b.Latest, true))
-	check(tb, sh.PrepareOffload(tb.Context()))
+	check(tb, sh.Remote().Follow(tb.Context(), b.Latest, true))
+	check(tb, sh.Remote().PrepareOffload(tb.Context()))
 	b.Save(tb, sh)
-	check(tb, sh.Follow(tb.Context(), b.Latest, true))
+	check(tb, sh.Remote().Follow(tb.Context(), b.Latest, true))
 }
 
 // WithEvidence returns an entry as a primary would log it, once the bucket has answered.

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 )
 
 // The bucket keeps the copy of a metric's former shard until the new shards have saved theirs. After a loss it may be the only one.
@@ -25,7 +26,7 @@ const savedRetry = 5 * time.Second
 type SavedCopy struct {
 	Shard      cluster.ShardID
 	Generation uint64 // of the placement that gave it those
-	Inventory  *store.Inventory
+	Inventory  *remote.Inventory
 	Objects    objects.Reader
 }
 

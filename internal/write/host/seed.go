@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/objects"
+	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -26,7 +27,7 @@ type Seeding struct {
 	// Moves is the state of the node's own copy.
 	Moves widen.State
 	// Load makes an inventory the shard's checkpoint, as store.Import.Restore does. Progress is told of the bytes that arrive.
-	Load     func(inv *store.Inventory, from objects.Reader, allLocal bool) error
+	Load     func(inv *remote.Inventory, from objects.Reader, allLocal bool) error
 	Progress func(bytes int)
 }
 
@@ -58,7 +59,7 @@ func (h *Host) seedShard(id cluster.ShardID) {
 		s.arriving.Add(int64(bytes))
 		h.copies.bytes.Add(int64(bytes))
 	}
-	req.Load = func(inv *store.Inventory, from objects.Reader, allLocal bool) error {
+	req.Load = func(inv *remote.Inventory, from objects.Reader, allLocal bool) error {
 		im, err := h.cfg.Store.Import(id, false)
 		if err != nil {
 			return err

@@ -25,7 +25,7 @@ func remoteWorld(t *testing.T) (*world, *storetest.Bucket) {
 	}
 	w.shards[0].RetireAll()
 	w.shards[0].Flush()
-	require.Positive(t, w.shards[0].RemoteUsage().Samples)
+	require.Positive(t, w.shards[0].Remote().Usage().Samples)
 	return w, bucket
 }
 

@@ -1,4 +1,4 @@
-package store
+package remote
 
 import (
 	"context"
@@ -16,8 +16,8 @@ import (
 // the shard's sound files is then exactly what was lost.
 
 // LostObjects returns the names of the remote files' objects that were lately found missing or damaged.
-func (sh *Shard) LostObjects() (names []string) {
-	files, _, _ := sh.view()
+func (k *Keeper) LostObjects() (names []string) {
+	files, _, _ := k.shard.Files()
 	for _, f := range files {
 		if f.RecentDamage() != nil {
 			names = append(names, f.SamplesObject().Name())
@@ -26,9 +26,9 @@ func (sh *Shard) LostObjects() (names []string) {
 	return names
 }
 
-// RemoteObjects returns the names of all remote files' objects.
-func (sh *Shard) RemoteObjects() (names []string) {
-	files, _, _ := sh.view()
+// Objects returns the names of all remote files' objects.
+func (k *Keeper) Objects() (names []string) {
+	files, _, _ := k.shard.Files()
 	for _, f := range shardfile.RemoteOf(files) {
 		names = append(names, f.SamplesObject().Name())
 	}
@@ -36,22 +36,22 @@ func (sh *Shard) RemoteObjects() (names []string) {
 }
 
 // NeedsObject reports whether a remote file has its samples in the named object.
-func (sh *Shard) NeedsObject(name string) bool { return sh.remoteFile(name) != nil }
+func (k *Keeper) NeedsObject(name string) bool { return k.remoteFile(name) != nil }
 
 // NoteMissing tells the shard of an object that a listing of the bucket lacks.
-func (sh *Shard) NoteMissing(name string) { sh.noteLost(name, fs.ErrNotExist) }
+func (k *Keeper) NoteMissing(name string) { k.noteLost(name, fs.ErrNotExist) }
 
 // NoteDamaged tells the shard of an object that has the wrong bytes.
-func (sh *Shard) NoteDamaged(name string) { sh.noteLost(name, objects.ErrDamaged) }
+func (k *Keeper) NoteDamaged(name string) { k.noteLost(name, objects.ErrDamaged) }
 
-func (sh *Shard) noteLost(name string, cause error) {
-	if f := sh.remoteFile(name); f != nil {
-		sh.noteDamagedObject(f.SamplesObject().Unreadable(cause))
+func (k *Keeper) noteLost(name string, cause error) {
+	if f := k.remoteFile(name); f != nil {
+		k.noteDamagedObject(f.SamplesObject().Unreadable(cause))
 	}
 }
 
-func (sh *Shard) remoteFile(objectName string) *shardfile.File {
-	files, _, _ := sh.view()
+func (k *Keeper) remoteFile(objectName string) *shardfile.File {
+	files, _, _ := k.shard.Files()
 	for _, f := range files {
 		if f.Remote() && f.SamplesObject().Name() == objectName {
 			return f
@@ -61,23 +61,23 @@ func (sh *Shard) remoteFile(objectName string) *shardfile.File {
 }
 
 // Rebuild makes local files of those with lost objects for which an inventory can be the donor, and reports whether there were any.
-func (sh *Shard) Rebuild(ctx context.Context, donor *Inventory, reader objects.Reader) (rebuilt bool, _ error) {
-	sh.offloading.Lock()
-	defer sh.offloading.Unlock()
-	cp, err := sh.pin()
+func (k *Keeper) Rebuild(ctx context.Context, donor *Inventory, reader objects.Reader) (rebuilt bool, _ error) {
+	k.offloading.Lock()
+	defer k.offloading.Unlock()
+	cp, err := k.shard.Pin(false)
 	if err != nil {
-		return false, sh.wrap(err)
+		return false, k.wrap(err)
 	}
-	lost := slices.DeleteFunc(slices.Clone(cp.files), func(f *shardfile.File) bool { return f.RecentDamage() == nil || !cp.mayRebuild(f, donor) })
+	lost := slices.DeleteFunc(slices.Clone(cp.Files), func(f *shardfile.File) bool { return f.RecentDamage() == nil || !cp.mayRebuild(f, donor) })
 	if len(lost) == 0 {
 		return false, nil
 	}
-	err = sh.rebuild(cp, lost, func(r *rebuilding) error {
+	err = k.rebuild(cp, lost, func(r *rebuilding) error {
 		for _, saved := range donor.files {
 			if _, isNeeded := r.within(saved.Stretch); !isNeeded || (saved.Remote && cp.has(saved)) {
 				continue
 			}
-			whole, err := sh.store.downloadWhole(ctx, objects.OfShard{reader, sh.id}, saved)
+			whole, err := k.tier.downloadWhole(ctx, objects.OfShard{Reader: reader, Shard: k.id}, saved)
 			if err != nil {
 				return err
 			}
@@ -87,24 +87,24 @@ func (sh *Shard) Rebuild(ctx context.Context, donor *Inventory, reader objects.R
 		}
 		return nil
 	})
-	return err == nil, sh.wrap(err)
+	return err == nil, k.wrap(err)
 }
 
 // mayRebuild reports whether an inventory can be the donor for one of the checkpoint's files.
-func (cp *pinned) mayRebuild(f *shardfile.File, donor *Inventory) bool {
+func (cp *Checkpoint) mayRebuild(f *shardfile.File, donor *Inventory) bool {
 	lost := savedFile{Holding: f.Holding()}
-	hasAll := !donor.names(f) && f.Index <= donor.Position.Index && donor.Floor <= max(cp.floor, f.MinT)
-	hasLater := func(saved savedFile) bool { return saved.Meets(lost.Stretch) && saved.Index > cp.position.Index }
+	hasAll := !donor.names(f) && f.Index <= donor.Position.Index && donor.Floor <= max(cp.Floor, f.MinT)
+	hasLater := func(saved savedFile) bool { return saved.Meets(lost.Stretch) && saved.Index > cp.Position.Index }
 	return hasAll && cp.sharesRemovals(donor, lost) && !slices.ContainsFunc(donor.files, hasLater)
 }
 
 // downloadWhole returns a saved file as an ordinary segment.
-func (s *Store) downloadWhole(ctx context.Context, from objects.OfShard, saved savedFile) (*segment.Segment, error) {
-	seg, err := s.spoolUnnamed(func(out io.Writer) error { return from.Download(ctx, saved.object, out) })
+func (t *Tier) downloadWhole(ctx context.Context, from objects.OfShard, saved savedFile) (*segment.Segment, error) {
+	seg, err := t.spoolUnnamed(func(out io.Writer) error { return from.Download(ctx, saved.object, out) })
 	if err != nil || !saved.Remote {
 		return seg, err
 	}
-	return s.spoolUnnamed(func(out io.Writer) error { return s.localize(ctx, from, &shardfile.File{Segment: seg}, out) })
+	return t.spoolUnnamed(func(out io.Writer) error { return t.localize(ctx, from, &shardfile.File{Segment: seg}, out) })
 }
 
 // rebuilding is an exchange whose old files have lost their objects.
@@ -115,16 +115,16 @@ type rebuilding struct {
 }
 
 // rebuild replaces some remote files by their catalogs, and by the samples that fill takes.
-func (sh *Shard) rebuild(cp *pinned, lost []*shardfile.File, fill func(*rebuilding) error) error {
-	release, fits := sh.store.reserve(slices.Concat(lost, lost)) // a donor's files, and what is taken from them
+func (k *Keeper) rebuild(cp *Checkpoint, lost []*shardfile.File, fill func(*rebuilding) error) error {
+	release, fits := k.tier.disk.Reserve(slices.Concat(lost, lost)) // a donor's files, and what is taken from them
 	if !fits {
 		return errNoRoom
 	}
 	defer release()
-	r := &rebuilding{exchange: exchange{sh: sh, cp: cp, old: lost}, sound: map[*shardfile.File]*segment.Segment{}}
+	r := &rebuilding{exchange: exchange{k: k, cp: cp, old: lost}, sound: map[*shardfile.File]*segment.Segment{}}
 	defer r.discard()
 	if err := fill(r); err != nil {
-		sh.noteDamagedObject(err) // If that is another file's, the next try rebuilds both.
+		k.noteDamagedObject(err) // If that is another file's, the next try rebuilds both.
 		return err
 	}
 	for _, f := range lost {
@@ -156,7 +156,7 @@ func (r *rebuilding) take(ctx context.Context, from shardfile.Stretch, whole *se
 	if !ok {
 		return nil
 	}
-	from.Samples = segment.Range{MinT: max(lost.Samples.MinT, from.Samples.MinT, r.cp.floor), MaxT: min(lost.Samples.MaxT, from.Samples.MaxT)}
+	from.Samples = segment.Range{MinT: max(lost.Samples.MinT, from.Samples.MinT, r.cp.Floor), MaxT: min(lost.Samples.MaxT, from.Samples.MaxT)}
 	from.Retired = segment.NoTimes()
 	if from.Samples.MinT > from.Samples.MaxT {
 		return nil
@@ -165,12 +165,12 @@ func (r *rebuilding) take(ctx context.Context, from shardfile.Stretch, whole *se
 	for _, added := range r.added {
 		known = append(known, added.File.Segment)
 	}
-	for _, f := range r.cp.files {
+	for _, f := range r.cp.Files {
 		if slices.Contains(r.old, f) || !f.Holding().Meets(from) {
 			continue
 		}
 		if r.sound[f] == nil {
-			seg, err := r.sh.wholeSegment(ctx, f)
+			seg, err := r.k.wholeSegment(ctx, f)
 			if err != nil {
 				return err
 			}

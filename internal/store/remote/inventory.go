@@ -1,4 +1,4 @@
-package store
+package remote
 
 import (
 	"encoding/binary"
@@ -192,7 +192,7 @@ func DecodeInventory(data []byte) (*Inventory, error) {
 func readSavedFile(r *wire.Reader) (f savedFile) {
 	f.object = objects.Read(r)
 	f.Stretch = shardfile.ReadStretch(r)
-	f.Blob = shardfile.Blob{f.object.Size, uint32(r.Uvarint())}
+	f.Blob = shardfile.Blob{Size: f.object.Size, Checksum: uint32(r.Uvarint())}
 	f.samples = int64(r.Uvarint())
 	f.Level = r.Byte()
 	f.inherited = r.Bool()

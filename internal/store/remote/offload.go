@@ -1,4 +1,4 @@
-package store
+package remote
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
@@ -25,26 +26,26 @@ type offer struct {
 }
 
 // currentOffers returns the offers whose inputs are all among some files.
-func (sh *Shard) currentOffers(files []*shardfile.File) []*offer {
-	offers := sh.offers.Load()
+func (k *Keeper) currentOffers(files []*shardfile.File) []*offer {
+	offers := k.offers.Load()
 	if offers == nil {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(*offers), func(o *offer) bool { return !shardfile.ContainsAll(files, o.inputs) })
 }
 
-// PrepareOffload makes remote files for the next Snapshot, about maxFileBytes at a time: of the local files that the horizon covers, of
+// PrepareOffload makes remote files for the next Snapshot, about shardfile.MaxBytes at a time: of the local files that the horizon covers, of
 // remote ones that are due to merge, and of those that still have deleted samples in the bucket. Only a primary calls it.
 // A file that fails does not hold up the others.
-func (sh *Shard) PrepareOffload(ctx context.Context) error {
-	sh.offloading.Lock()
-	defer sh.offloading.Unlock()
-	files, p, err := sh.view()
-	if err != nil || p.horizon.Index == 0 || sh.Deleting() {
-		return sh.wrap(err)
+func (k *Keeper) PrepareOffload(ctx context.Context) error {
+	k.offloading.Lock()
+	defer k.offloading.Unlock()
+	files, p, err := k.shard.Files()
+	if err != nil || p.Horizon.Index == 0 || k.shard.Deleting() {
+		return k.wrap(err)
 	}
-	files = p.covered(files)
-	offers := sh.currentOffers(files)
+	files = shardfile.UpTo(files, p.Position.Index)
+	offers := k.currentOffers(files)
 	var (
 		taken []*shardfile.File
 		size  int64
@@ -54,53 +55,53 @@ func (sh *Shard) PrepareOffload(ctx context.Context) error {
 		size += o.samples.Size()
 	}
 	for size < shardfile.MaxBytes && ctx.Err() == nil {
-		inputs := sh.pickOffload(files, taken, &p)
+		inputs := k.pickOffload(files, taken, &p)
 		if len(inputs) == 0 {
 			break
 		}
-		w, inputs, failed := sh.store.reserveOffer(inputs)
+		w, inputs, failed := k.tier.reserveOffer(inputs)
 		taken = append(taken, inputs...)
 		if failed != nil {
 			err = errors.Join(err, failed)
 			continue
 		}
-		o, failed := sh.makeOffer(ctx, w, inputs, p.floor, sh.store.allCold(inputs, files))
+		o, failed := k.makeOffer(ctx, w, inputs, p.Floor, k.tier.disk.AllCold(inputs, files))
 		if failed == nil {
 			offers = append(offers, o)
 			size += o.samples.Size()
-			sh.offers.Store(new(offers)) // so that its memory counts
+			k.offers.Store(new(offers)) // so that its memory counts
 		}
 		w.release()
 		if failed != nil {
-			sh.noteFailure(failed)
+			k.noteFailure(failed)
 			err = errors.Join(err, failed)
 		}
 	}
-	sh.offers.Store(&offers)
-	return sh.wrap(err)
+	k.offers.Store(&offers)
+	return k.wrap(err)
 }
 
 // noteFailure passes on what work on remote files has found damaged.
-func (sh *Shard) noteFailure(err error) {
-	sh.noteDamagedObject(err)
-	if errors.Is(err, ErrCorrupt) {
-		sh.store.report(sh, "offload", err)
+func (k *Keeper) noteFailure(err error) {
+	k.noteDamagedObject(err)
+	if errors.Is(err, block.ErrCorrupt) {
+		k.shard.ReportDamage(err)
 	}
 }
 
 // pickOffload returns the neighbouring files to make a remote file of next, if any.
-func (sh *Shard) pickOffload(files, taken []*shardfile.File, p *published) []*shardfile.File {
+func (k *Keeper) pickOffload(files, taken []*shardfile.File, p *Published) []*shardfile.File {
 	isFree := func(f *shardfile.File) bool {
-		return f.Newest() >= p.floor && !slices.Contains(taken, f) && f.RecentDamage() == nil
+		return f.Newest() >= p.Floor && !slices.Contains(taken, f) && f.RecentDamage() == nil
 	}
 	isDue := func(f *shardfile.File) bool {
-		return isFree(f) && !f.Remote() && covers(p.horizon, f.Holding().Stretch)
+		return isFree(f) && !f.Remote() && covers(p.Horizon, f.Holding().Stretch)
 	}
-	span := shardfile.MergeSpan(files, p.floor)
-	if i := slices.IndexFunc(files, isDue); i >= 0 && sh.store.localRetention() > 0 {
+	span := shardfile.MergeSpan(files, p.Floor)
+	if i := slices.IndexFunc(files, isDue); i >= 0 && k.tier.LocalRetention() > 0 {
 		return files[i : i+max(len(shardfile.LongestRun(files[i:], span, isDue)), 1)]
 	}
-	if run := shardfile.PickMerge(files, span, sh.store.fileBudget(), func(f *shardfile.File) bool { return isFree(f) && f.Remote() }); len(run) > 0 {
+	if run := shardfile.PickMerge(files, span, k.tier.disk.FileBudget(), func(f *shardfile.File) bool { return isFree(f) && f.Remote() }); len(run) > 0 {
 		return run
 	}
 	if i := slices.IndexFunc(files, func(f *shardfile.File) bool { return isFree(f) && f.Masked() }); i >= 0 {
@@ -109,10 +110,10 @@ func (sh *Shard) pickOffload(files, taken []*shardfile.File, p *published) []*sh
 	return nil
 }
 
-func (sh *Shard) makeOffer(ctx context.Context, w workspace, inputs []*shardfile.File, floor int64, dense bool) (*offer, error) {
+func (k *Keeper) makeOffer(ctx context.Context, w workspace, inputs []*shardfile.File, floor int64, dense bool) (*offer, error) {
 	var segments []*segment.Segment
 	for _, f := range inputs {
-		seg, err := sh.wholeSegment(ctx, f)
+		seg, err := k.wholeSegment(ctx, f)
 		if err != nil {
 			return nil, err
 		}
@@ -127,31 +128,31 @@ func (sh *Shard) makeOffer(ctx context.Context, w workspace, inputs []*shardfile
 	if err != nil {
 		return nil, err
 	}
-	object := objects.Object{[sha256.Size]byte(hash.Sum(nil)), samples.Size()}
-	stub, err := sh.store.spoolUnnamed(func(out io.Writer) error { return draft.WriteStub(ctx, out, samples, object.Append(nil)) })
+	object := objects.Object{Hash: [sha256.Size]byte(hash.Sum(nil)), Size: samples.Size()}
+	stub, err := k.tier.spoolUnnamed(func(out io.Writer) error { return draft.WriteStub(ctx, out, samples, object.Append(nil)) })
 	return &offer{inputs, shardfile.Merged(inputs, stub), samples, w.inMemory > 0}, err
 }
 
 // wholeSegment returns a file as an ordinary segment. For a remote file it downloads all the samples.
-func (sh *Shard) wholeSegment(ctx context.Context, f *shardfile.File) (*segment.Segment, error) {
+func (k *Keeper) wholeSegment(ctx context.Context, f *shardfile.File) (*segment.Segment, error) {
 	if !f.Remote() {
 		return f.Segment, nil
 	}
-	return sh.store.spoolUnnamed(func(out io.Writer) error { return sh.store.localize(ctx, sh.objects(), f, out) })
+	return k.tier.spoolUnnamed(func(out io.Writer) error { return k.tier.localize(ctx, k.objects(), f, out) })
 }
 
 // localize writes a remote file as an ordinary segment.
-func (s *Store) localize(ctx context.Context, from objects.OfShard, f *shardfile.File, out io.Writer) error {
-	samples, err := s.spoolUnnamed(func(out io.Writer) error { return from.Download(ctx, f.SamplesObject(), out) })
+func (t *Tier) localize(ctx context.Context, from objects.OfShard, f *shardfile.File, out io.Writer) error {
+	samples, err := t.spoolUnnamed(func(out io.Writer) error { return from.Download(ctx, f.SamplesObject(), out) })
 	if err != nil {
 		return err
 	}
 	return f.Localize(ctx, out, samples)
 }
 
-// spoolUnnamed is spool for a segment that lasts only as long as its mapping.
-func (s *Store) spoolUnnamed(fill func(io.Writer) error) (*segment.Segment, error) {
-	f, err := os.CreateTemp(s.tmpDir(), "segment")
+// spoolUnnamed is Disk.Spool for a segment that lasts only as long as its mapping.
+func (t *Tier) spoolUnnamed(fill func(io.Writer) error) (*segment.Segment, error) {
+	f, err := os.CreateTemp(t.disk.TmpDir(), "segment")
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +160,7 @@ func (s *Store) spoolUnnamed(fill func(io.Writer) error) (*segment.Segment, erro
 	if err = errors.Join(fill(&shardfile.SyncingWriter{File: f}), f.Close()); err != nil {
 		return nil, err
 	}
-	return s.openSegment(f.Name())
+	return t.disk.OpenSegment(f.Name())
 }
 
 // withOffers returns some files with each offer's stub in the place of its inputs.

@@ -1,4 +1,4 @@
-package store
+package remote
 
 import (
 	"context"
@@ -11,9 +11,11 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // A copy from a peer does not wait for the bucket, so it takes the peer's stubs unread. The files that those replace may be the
@@ -23,105 +25,81 @@ import (
 // keptName has a position up to which no deletion has touched the file, which is zero if one may have, and the file's checksum.
 const keptName, keptPattern = "%d-%d-%x.kept", "*.kept"
 
-func keptIn(dir string) []string {
+// KeptName returns the name under which to keep a file that no deletion up to a position has touched.
+func KeptName(f *shardfile.File, through cluster.Position) string {
+	return fmt.Sprintf(keptName, through.Epoch, through.Index, f.Checksum)
+}
+
+// FindKept must follow the opening of a shard's folder.
+func (k *Keeper) FindKept() { k.hasKept.Store(len(KeptIn(k.dir)) > 0) }
+
+// KeptIn returns the names of the kept files in a folder.
+func KeptIn(dir string) []string {
 	names, _ := fs.Glob(os.DirFS(dir), keptPattern) // fails only for a bad pattern
 	return names
 }
 
-// keep gives a file that is about to be given up a second name.
-func (im *Import) keep(f *shardfile.File, through cluster.Position) error {
-	return linkOnce(im.path(f), filepath.Join(im.dir, fmt.Sprintf(keptName, through.Epoch, through.Index, f.Checksum)))
-}
-
-// keepOutdated keeps those of some files that aim has given up, if they may have samples of a peer's remote files.
-func (im *Import) keepOutdated(had []*shardfile.File, theirs []shardfile.Holding) (err error) {
-	for _, f := range had {
-		mayReplace := func(h shardfile.Holding) bool { return h.Remote && h.Samples.Overlaps(f.MinT, f.MaxT) }
-		if !slices.Contains(im.files, f) && slices.ContainsFunc(theirs, mayReplace) {
-			err = errors.Join(err, im.keep(f, cluster.Position{}))
-		}
-	}
-	return err
-}
-
-// moveKept puts the kept files in a shard's folder.
-func (im *Import) moveKept(dir string) error {
-	for _, name := range keptIn(im.dir) {
-		if err := linkOnce(filepath.Join(im.dir, name), filepath.Join(dir, name)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func linkOnce(from, to string) error {
-	if err := os.Link(from, to); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
-}
-
 // openKept returns nil for a damaged file. One that may have samples which the shard must not gets the index 0.
-func (sh *Shard) openKept(cp *pinned, name string) (*shardfile.File, error) {
+func (k *Keeper) openKept(cp *Checkpoint, name string) (*shardfile.File, error) {
 	var position cluster.Position
 	if _, err := fmt.Sscanf(name, keptName, &position.Epoch, &position.Index, new(uint32)); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	seg, err := sh.store.openSegment(filepath.Join(sh.dir, name))
-	if errors.Is(asDamage(err), ErrCorrupt) {
+	seg, err := k.tier.disk.OpenSegment(filepath.Join(k.dir, name))
+	if wire.IsDamage(err) || errors.Is(err, block.ErrCorrupt) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
 	f := &shardfile.File{Segment: seg, Index: position.Index}
-	if !cp.history.Holds(position) || cp.outdates(savedFile{Holding: f.Holding()}, position.Index) {
+	if !cp.History.Holds(position) || cp.outdates(savedFile{Holding: f.Holding()}, position.Index) {
 		f.Index = 0
 	}
 	return f, nil
 }
 
 // releaseKept deletes the kept files whose samples are safe elsewhere. The caller holds offloading.
-func (sh *Shard) releaseKept(ctx context.Context) error {
-	if !sh.hasKept.Load() {
+func (k *Keeper) releaseKept(ctx context.Context) error {
+	if !k.hasKept.Load() {
 		return nil
 	}
-	cp, err := sh.pin()
-	if err != nil || cp.deleting {
+	cp, err := k.shard.Pin(false)
+	if err != nil || cp.Deleting {
 		return err
 	}
 	var donors, lost []*shardfile.File
-	for _, name := range keptIn(sh.dir) {
-		kept, err := sh.openKept(cp, name)
+	for _, name := range KeptIn(k.dir) {
+		kept, err := k.openKept(cp, name)
 		if err != nil {
 			return err
 		}
-		unsafe, err := sh.lostAround(ctx, cp, kept)
+		unsafe, err := k.lostAround(ctx, cp, kept)
 		if err != nil {
 			return err
 		}
 		if len(unsafe) > 0 {
 			donors = append(donors, kept)
 			lost = append(lost, slices.DeleteFunc(unsafe, func(f *shardfile.File) bool { return slices.Contains(lost, f) })...)
-		} else if err := os.Remove(filepath.Join(sh.dir, name)); err != nil {
+		} else if err := os.Remove(filepath.Join(k.dir, name)); err != nil {
 			return err
 		}
 	}
 	if len(lost) == 0 {
-		sh.hasKept.Store(false)
+		k.hasKept.Store(false)
 		return nil
 	}
-	return sh.rebuildFromKept(ctx, cp, lost, donors)
+	return k.rebuildFromKept(ctx, cp, lost, donors)
 }
 
-func (sh *Shard) rebuildFromKept(ctx context.Context, cp *pinned, lost, kept []*shardfile.File) (err error) {
+func (k *Keeper) rebuildFromKept(ctx context.Context, cp *Checkpoint, lost, kept []*shardfile.File) (err error) {
 	if undigested := slices.DeleteFunc(slices.Clone(lost), (*shardfile.File).HasDigests); len(undigested) > 0 {
 		current := slices.DeleteFunc(slices.Clone(kept), func(f *shardfile.File) bool { return f.Index == 0 })
-		err = sh.rebuild(cp, undigested, func(r *rebuilding) error { return r.takeKept(ctx, current) })
+		err = k.rebuild(cp, undigested, func(r *rebuilding) error { return r.takeKept(ctx, current) })
 	}
 	var donors []*segment.Segment
 	for _, f := range kept {
-		if whole, failed := sh.wholeSegment(ctx, f); failed == nil {
+		if whole, failed := k.wholeSegment(ctx, f); failed == nil {
 			donors = append(donors, whole)
 		} else if !objects.IsLasting(failed) { // It may be a stub of the very object that is lost.
 			return errors.Join(err, errors.New(failed.Error())) // Damage to a kept file is not the shard's.
@@ -129,27 +107,27 @@ func (sh *Shard) rebuildFromKept(ctx context.Context, cp *pinned, lost, kept []*
 	}
 	for _, f := range lost {
 		if f.HasDigests() {
-			err = errors.Join(err, sh.recoverFile(ctx, f, donors))
+			err = errors.Join(err, k.recoverFile(ctx, f, donors))
 		}
 	}
 	return err
 }
 
 // lostAround reads back the remote files that may have replaced a kept one, which may be nil. It returns those whose objects are lost.
-func (sh *Shard) lostAround(ctx context.Context, cp *pinned, kept *shardfile.File) (lost []*shardfile.File, _ error) {
+func (k *Keeper) lostAround(ctx context.Context, cp *Checkpoint, kept *shardfile.File) (lost []*shardfile.File, _ error) {
 	if kept == nil {
 		return nil, nil
 	}
-	for _, f := range shardfile.RemoteOf(cp.files) {
+	for _, f := range shardfile.RemoteOf(cp.Files) {
 		if f.WasRead.Load() || !f.Overlaps(kept.MinT, kept.MaxT) {
 			continue
 		}
-		err := sh.objects().Download(ctx, f.SamplesObject(), io.Discard)
+		err := k.objects().Download(ctx, f.SamplesObject(), io.Discard)
 		switch {
 		case err == nil:
 			f.WasRead.Store(true)
 		case objects.IsLasting(err):
-			sh.noteDamagedObject(err)
+			k.noteDamagedObject(err)
 			lost = append(lost, f)
 		default:
 			return nil, err
@@ -161,7 +139,7 @@ func (sh *Shard) lostAround(ctx context.Context, cp *pinned, kept *shardfile.Fil
 // takeKept is for stubs with no digests. It fails unless the kept files have all the lost samples, which only a count can tell.
 func (r *rebuilding) takeKept(ctx context.Context, donors []*shardfile.File) error {
 	for _, kept := range donors {
-		whole, err := r.sh.wholeSegment(ctx, kept)
+		whole, err := r.k.wholeSegment(ctx, kept)
 		if err == nil {
 			err = r.take(ctx, kept.Holding().Stretch, whole)
 		}

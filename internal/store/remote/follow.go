@@ -1,4 +1,4 @@
-package store
+package remote
 
 import (
 	"context"
@@ -9,24 +9,31 @@ import (
 	"os"
 	"slices"
 
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 )
 
+// covers reports whether a horizon lets all of a stretch be remote.
+func covers(h batch.Horizon, s shardfile.Stretch) bool {
+	return s.Index <= h.Index && s.Newest() < h.Time
+}
+
 // errOvertaken means that the shard's files changed while others were made of them. The next Follow begins again.
 var errOvertaken = errors.New("the files have changed meanwhile")
 
 // WantsInventory reports whether Follow may have anything to do. With soon, local files are waiting to leave the disk, or deleted
 // samples the bucket, or an object is lost.
-func (sh *Shard) WantsInventory() (wants, soon bool) {
-	files, p, _ := sh.view()
-	soon = sh.hasKept.Load()
+func (k *Keeper) WantsInventory() (wants, soon bool) {
+	files, p, _ := k.shard.Files()
+	soon = k.hasKept.Load()
 	for _, f := range files {
 		wants = wants || f.Remote()
 		// The horizon covers the primary's files, and so perhaps only a part of this one.
-		beginsWithin := f.After < p.horizon.Index && min(f.MinT, f.Newest()) < p.horizon.Time
+		beginsWithin := f.After < p.Horizon.Index && min(f.MinT, f.Newest()) < p.Horizon.Time
 		isLost := f.LostAt.Load() > 0 || f.RecentDamage() != nil
 		soon = soon || f.Masked() || isLost || (!f.Remote() && beginsWithin)
 	}
@@ -39,36 +46,36 @@ func (sh *Shard) WantsInventory() (wants, soon bool) {
 // A sample leaves a file only once this replica has read it back from an object that the inventory names. A remote file that the
 // inventory does not name becomes local again, since its object will be deleted. A backup puts that off while it has yet to
 // adopt some file. A primary cannot, since its next snapshot may name no such object.
-func (sh *Shard) Follow(ctx context.Context, inv *Inventory, isPrimary bool) error {
-	if wants, _ := sh.WantsInventory(); inv == nil || (!wants && len(inv.Remote()) == 0) {
+func (k *Keeper) Follow(ctx context.Context, inv *Inventory, isPrimary bool) error {
+	if wants, _ := k.WantsInventory(); inv == nil || (!wants && len(inv.Remote()) == 0) {
 		return nil
 	}
-	sh.offloading.Lock()
-	defer sh.offloading.Unlock()
-	complete, err := sh.adoptAll(ctx, inv)
+	k.offloading.Lock()
+	defer k.offloading.Unlock()
+	complete, err := k.adoptAll(ctx, inv)
 	if objects.IsLasting(err) || !isPrimary { // The next snapshot must not name that object again, and a backup saves none.
-		sh.offers.Store(nil)
+		k.offers.Store(nil)
 	}
 	if complete || isPrimary {
-		err = errors.Join(err, sh.recallUnnamed(ctx, inv))
+		err = errors.Join(err, k.recallUnnamed(ctx, inv))
 	}
-	err = errors.Join(err, sh.releaseKept(ctx))
-	if errors.Is(err, ErrCorrupt) {
-		sh.store.report(sh, "offload", err)
+	err = errors.Join(err, k.releaseKept(ctx))
+	if errors.Is(err, block.ErrCorrupt) {
+		k.shard.ReportDamage(err)
 	}
-	files, _, _ := sh.view()
-	sh.offers.Store(new(sh.currentOffers(files)))
-	return sh.wrap(err)
+	files, _, _ := k.shard.Files()
+	k.offers.Store(new(k.currentOffers(files)))
+	return k.wrap(err)
 }
 
 // adoptAll reports whether the shard now has all of the inventory's remote files.
-func (sh *Shard) adoptAll(ctx context.Context, inv *Inventory) (complete bool, err error) {
+func (k *Keeper) adoptAll(ctx context.Context, inv *Inventory) (complete bool, err error) {
 	complete = true
 	for _, saved := range inv.files {
 		if !saved.Remote {
 			continue
 		}
-		cp, closed := sh.pin()
+		cp, closed := k.shard.Pin(false)
 		if closed != nil {
 			return false, closed
 		}
@@ -77,7 +84,7 @@ func (sh *Shard) adoptAll(ctx context.Context, inv *Inventory) (complete bool, e
 		}
 		failed := errOvertaken
 		if cp.mayAdopt(inv, saved) {
-			failed = sh.adoptRemote(ctx, cp, inv, saved)
+			failed = k.adoptRemote(ctx, cp, inv, saved)
 		}
 		complete = complete && failed == nil
 		if failed != nil && !errors.Is(failed, errOvertaken) {
@@ -91,32 +98,32 @@ func (sh *Shard) adoptAll(ctx context.Context, inv *Inventory) (complete bool, e
 }
 
 // has reports whether the checkpoint has a remote file, or no use for it.
-func (cp *pinned) has(saved savedFile) bool {
-	return saved.Newest() < cp.floor || slices.ContainsFunc(cp.files, func(f *shardfile.File) bool { return f.SamplesObject() == saved.samplesObject })
+func (cp *Checkpoint) has(saved savedFile) bool {
+	return saved.Newest() < cp.Floor || slices.ContainsFunc(cp.Files, func(f *shardfile.File) bool { return f.SamplesObject() == saved.samplesObject })
 }
 
 // mayAdopt reports whether all that a remote file holds belongs to the checkpoint, and may be remote there.
-func (cp *pinned) mayAdopt(inv *Inventory, saved savedFile) bool {
-	return cp.sharesRemovals(inv, saved) && covers(cp.horizon, saved.Stretch)
+func (cp *Checkpoint) mayAdopt(inv *Inventory, saved savedFile) bool {
+	return cp.sharesRemovals(inv, saved) && covers(cp.Horizon, saved.Stretch)
 }
 
 // sharesRemovals reports whether an inventory is of the checkpoint's log, and both have lost the same samples of a file's extent.
-func (cp *pinned) sharesRemovals(inv *Inventory, saved savedFile) bool {
-	sameDeletions := inv.deleted <= cp.position.Index && !cp.outdates(saved, inv.Position.Index) && !cp.deleting
-	sameMoves := inv.purged && inv.dropped == cp.dropped
-	return sameDeletions && sameMoves && cp.history.Holds(inv.Position)
+func (cp *Checkpoint) sharesRemovals(inv *Inventory, saved savedFile) bool {
+	sameDeletions := inv.deleted <= cp.Position.Index && !cp.outdates(saved, inv.Position.Index) && !cp.Deleting
+	sameMoves := inv.purged && inv.dropped == cp.Dropped
+	return sameDeletions && sameMoves && cp.History.Holds(inv.Position)
 }
 
 // adoptRemote adds a remote file to the shard, and takes what it holds out of the others.
-func (sh *Shard) adoptRemote(ctx context.Context, cp *pinned, inv *Inventory, saved savedFile) error {
-	x := &exchange{sh: sh, cp: cp, inv: inv}
+func (k *Keeper) adoptRemote(ctx context.Context, cp *Checkpoint, inv *Inventory, saved savedFile) error {
+	x := &exchange{k: k, cp: cp, inv: inv}
 	defer x.discard()
 	stub := &shardfile.File{Level: saved.Level, After: saved.After, Index: saved.Index}
-	if err := x.spool(stub, func(out io.Writer) error { return sh.objects().Download(ctx, saved.object, out) }); err != nil {
+	if err := x.spool(stub, func(out io.Writer) error { return k.objects().Download(ctx, saved.object, out) }); err != nil {
 		return err
 	}
 	named := []*shardfile.File{stub}
-	for _, f := range cp.files {
+	for _, f := range cp.Files {
 		if inv.names(f) {
 			named = append(named, f)
 		} else if saved.Meets(f.Holding().Stretch) {
@@ -147,19 +154,19 @@ func (sh *Shard) adoptRemote(ctx context.Context, cp *pinned, inv *Inventory, sa
 
 // readBack downloads the samples of a remote file. It reserves the room for them, and for those of the old files that are remote.
 func (x *exchange) readBack(ctx context.Context, f *shardfile.File) (samples *segment.Segment, release func(), err error) {
-	download := func(out io.Writer) error { return x.sh.objects().Download(ctx, f.SamplesObject(), out) }
+	download := func(out io.Writer) error { return x.k.objects().Download(ctx, f.SamplesObject(), out) }
 	oldRemote := shardfile.RemoteOf(x.old)
-	for _, o := range x.sh.currentOffers(x.cp.files) {
+	for _, o := range x.k.currentOffers(x.cp.Files) {
 		if o.stub.Checksum == f.Checksum && o.stub.SamplesObject() == f.SamplesObject() && len(oldRemote) == 0 {
 			return o.samples, func() {}, download(io.Discard) // The hash shows that the bucket has the offer's bytes.
 		}
 	}
-	w, err := x.sh.store.reserveWorkspace(append(oldRemote, f), len(oldRemote) == 0 && !f.Masked())
+	w, err := x.k.tier.reserveWorkspace(append(oldRemote, f), len(oldRemote) == 0 && !f.Masked())
 	if err != nil {
 		return nil, nil, err
 	}
 	if f.Masked() {
-		samples, err = x.sh.wholeSegment(ctx, f)
+		samples, err = x.k.wholeSegment(ctx, f)
 	} else {
 		samples, err = w.spool(download)
 	}
@@ -170,20 +177,20 @@ func (x *exchange) readBack(ctx context.Context, f *shardfile.File) (samples *se
 }
 
 // recallUnnamed makes local files of the remote ones that an inventory does not name, unless they are about to expire.
-func (sh *Shard) recallUnnamed(ctx context.Context, inv *Inventory) error {
+func (k *Keeper) recallUnnamed(ctx context.Context, inv *Inventory) error {
 	for {
-		cp, err := sh.pin()
+		cp, err := k.shard.Pin(false)
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(cp.files, func(f *shardfile.File) bool {
-			return f.Remote() && !inv.names(f) && f.Newest() >= max(inv.Floor, cp.floor)
+		i := slices.IndexFunc(cp.Files, func(f *shardfile.File) bool {
+			return f.Remote() && !inv.names(f) && f.Newest() >= max(inv.Floor, cp.Floor)
 		})
-		if i < 0 || cp.deleting {
+		if i < 0 || cp.Deleting {
 			return nil
 		}
-		x := &exchange{sh: sh, cp: cp, inv: inv, old: cp.files[i : i+1]}
-		if _, err = x.subtract(ctx, cp.files[i], nil, nil); err == nil {
+		x := &exchange{k: k, cp: cp, inv: inv, old: cp.Files[i : i+1]}
+		if _, err = x.subtract(ctx, cp.Files[i], nil, nil); err == nil {
 			err = x.commit()
 		}
 		x.discard()
@@ -197,8 +204,8 @@ func (sh *Shard) recallUnnamed(ctx context.Context, inv *Inventory) error {
 
 // exchange replaces some of a checkpoint's files by others with the same content.
 type exchange struct {
-	sh    *Shard
-	cp    *pinned
+	k     *Keeper
+	cp    *Checkpoint
 	inv   *Inventory
 	old   []*shardfile.File
 	added []shardfile.Spooled
@@ -206,7 +213,7 @@ type exchange struct {
 
 // spool gives f a segment, and adds it unless that is empty.
 func (x *exchange) spool(f *shardfile.File, fill func(io.Writer) error) error {
-	path, seg, err := x.sh.store.spool(fill)
+	path, seg, err := x.k.tier.disk.Spool(fill)
 	if err != nil {
 		return err
 	}
@@ -214,20 +221,20 @@ func (x *exchange) spool(f *shardfile.File, fill func(io.Writer) error) error {
 	if f.Empty() && !f.Remote() {
 		return os.Remove(path)
 	}
-	x.added = append(x.added, shardfile.Spooled{path, f})
+	x.added = append(x.added, shardfile.Spooled{Path: path, File: f})
 	return nil
 }
 
 // subtract adds and returns what a file has beyond some samples, and beyond the catalogs of some remote files.
 func (x *exchange) subtract(ctx context.Context, f *shardfile.File, known []*segment.Segment, remote []*shardfile.File) (*shardfile.File, error) {
-	whole, err := x.sh.wholeSegment(ctx, f)
+	whole, err := x.k.wholeSegment(ctx, f)
 	if objects.IsLasting(err) {
 		return nil, x.lost(f, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	retained := segment.Range{MinT: x.cp.floor, MaxT: math.MaxInt64}
+	retained := segment.Range{MinT: x.cp.Floor, MaxT: math.MaxInt64}
 	listings, err := unlisted(f, remote, retained)
 	if err != nil {
 		return nil, err
@@ -240,10 +247,10 @@ func (x *exchange) subtract(ctx context.Context, f *shardfile.File, known []*seg
 // inventory was saved after that was first found, a peer has the samples, and this copy is damaged. Otherwise the bucket may be
 // what has gone back. All replicas then lack the object, and must go on serving the rest.
 func (x *exchange) lost(f *shardfile.File, err error) error {
-	x.sh.noteDamagedObject(err)
-	f.LostAt.CompareAndSwap(0, x.sh.Position().Index)
-	if x.inv.Position.Index > f.LostAt.Load() && x.cp.history.Holds(x.inv.Position) {
-		return f.Wrap(fmt.Errorf("%w: %s", ErrCorrupt, err.Error()))
+	x.k.noteDamagedObject(err)
+	f.LostAt.CompareAndSwap(0, x.k.shard.Position().Index)
+	if x.inv.Position.Index > f.LostAt.Load() && x.cp.History.Holds(x.inv.Position) {
+		return f.Wrap(fmt.Errorf("%w: %s", block.ErrCorrupt, err.Error()))
 	}
 	return err
 }
@@ -281,18 +288,11 @@ func unlisted(f *shardfile.File, others []*shardfile.File, retained segment.Rang
 }
 
 func (x *exchange) commit() error {
-	sh := x.sh
-	sh.compacting.Lock()
-	defer sh.compacting.Unlock()
-	files, _, err := sh.view()
-	if err != nil {
-		return err
-	}
-	unchanged := shardfile.ContainsAll(files, x.old) && sh.LastRemoval() == max(x.cp.deleted, x.cp.dropped)
-	if !unchanged || !sh.mayCompact() {
+	replaced, err := x.k.shard.Replace(x.old, x.added, max(x.cp.Deletions.Last(), x.cp.Dropped))
+	if err == nil && !replaced {
 		return errOvertaken
 	}
-	return sh.replace(x.old, x.added...)
+	return err
 }
 
 // discard removes the files that commit has not taken.

@@ -1,4 +1,4 @@
-package store
+package remote
 
 import (
 	"context"
@@ -18,17 +18,17 @@ import (
 var ErrTooFew = errors.New("the files that are left lack some samples of a lost object")
 
 // recoverFile replaces a remote file that has digests by a local one. The caller holds offloading.
-func (sh *Shard) recoverFile(ctx context.Context, lost *shardfile.File, donors []*segment.Segment) error {
-	cp, err := sh.pin()
+func (k *Keeper) recoverFile(ctx context.Context, lost *shardfile.File, donors []*segment.Segment) error {
+	cp, err := k.shard.Pin(false)
 	if err != nil {
 		return err
 	}
-	release, fits := sh.store.reserve([]*shardfile.File{lost})
+	release, fits := k.tier.disk.Reserve([]*shardfile.File{lost})
 	if !fits {
 		return errNoRoom
 	}
 	defer release()
-	x := &exchange{sh: sh, cp: cp, old: []*shardfile.File{lost}}
+	x := &exchange{k: k, cp: cp, old: []*shardfile.File{lost}}
 	defer x.discard()
 	var lacking []segment.Key
 	err = x.spool(&shardfile.File{Level: lost.Level, After: lost.After, Index: lost.Index}, func(out io.Writer) (err error) {
@@ -39,19 +39,19 @@ func (sh *Shard) recoverFile(ctx context.Context, lost *shardfile.File, donors [
 		return fmt.Errorf("cannot recover object %s: %s", lost.SamplesObject().Name(), err.Error()) // Damage to a donor is not the shard's.
 	}
 	if len(lacking) > 0 {
-		return sh.errLacking(lost, lacking)
+		return k.errLacking(lost, lacking)
 	}
 	return x.commit()
 }
 
-func (cp *pinned) recoveryOf(lost *shardfile.File, donors []*segment.Segment) segment.Recovery {
-	r := segment.Recovery{Donors: donors, Floor: cp.floor}
-	for _, f := range cp.files {
+func (cp *Checkpoint) recoveryOf(lost *shardfile.File, donors []*segment.Segment) segment.Recovery {
+	r := segment.Recovery{Donors: donors, Floor: cp.Floor}
+	for _, f := range cp.Files {
 		if f != lost && f.RecentDamage() == nil {
 			r.Others = append(r.Others, f.Segment)
 		}
 	}
-	for _, d := range slices.Backward(cp.deletions) {
+	for _, d := range slices.Backward(cp.Deletions) {
 		isNew := d.Overlaps(lost.MinT, lost.MaxT) && !slices.Contains(r.Deleted, d.Range)
 		coversAll := d.MinT <= lost.MinT && lost.MaxT <= d.MaxT // The stub has no series that it took.
 		if isNew && !coversAll && len(r.Deleted) < segment.MostDoubts {
@@ -62,46 +62,39 @@ func (cp *pinned) recoveryOf(lost *shardfile.File, donors []*segment.Segment) se
 }
 
 // errLacking names one of the series that keep a file from being recovered.
-func (sh *Shard) errLacking(lost *shardfile.File, lacking []segment.Key) error {
-	streams := segment.Removal{Keys: lacking}
-	var example string
-	_, err := keysWhere(sh.Selection(nil, lost.MinT, lost.MaxT), func(s *Series) bool {
-		if example == "" && len(streams.Variants(s.key)) > 0 {
-			example = s.Labels().String()
-		}
-		return false
-	})
+func (k *Keeper) errLacking(lost *shardfile.File, lacking []segment.Key) error {
+	example, err := k.shard.Example(lacking, lost.Range)
 	const text = "%w, %s, in %d series such as %s; the rest is recovered once those series are deleted"
 	return errors.Join(fmt.Errorf(text, ErrTooFew, lost.SamplesObject().Name(), len(lacking), example), err)
 }
 
 // Recover makes local files of those with lost objects, from an inventory that need not be of the shard's log.
-func (sh *Shard) Recover(ctx context.Context, donor *Inventory) error {
-	sh.offloading.Lock()
-	defer sh.offloading.Unlock()
-	files, _, err := sh.view()
+func (k *Keeper) Recover(ctx context.Context, donor *Inventory) error {
+	k.offloading.Lock()
+	defer k.offloading.Unlock()
+	files, _, err := k.shard.Files()
 	for _, f := range files {
 		if f.RecentDamage() != nil && f.HasDigests() {
-			err = errors.Join(err, sh.recoverFromSaved(ctx, f, donor))
+			err = errors.Join(err, k.recoverFromSaved(ctx, f, donor))
 		}
 	}
-	return sh.wrap(err)
+	return k.wrap(err)
 }
 
-func (sh *Shard) recoverFromSaved(ctx context.Context, lost *shardfile.File, donor *Inventory) error {
+func (k *Keeper) recoverFromSaved(ctx context.Context, lost *shardfile.File, donor *Inventory) error {
 	var donors []*segment.Segment
 	for _, saved := range donor.files {
 		if !saved.Samples.Overlaps(lost.MinT, lost.MaxT) {
 			continue
 		}
-		if saved.object.Size+2*saved.samplesObject.Size > sh.store.spareBytes() {
+		if saved.object.Size+2*saved.samplesObject.Size > k.tier.disk.SpareBytes() {
 			return errNoRoom
 		}
-		whole, err := sh.store.downloadWhole(ctx, sh.objects(), saved)
+		whole, err := k.tier.downloadWhole(ctx, k.objects(), saved)
 		if err != nil {
 			return err
 		}
 		donors = append(donors, whole)
 	}
-	return sh.recoverFile(ctx, lost, donors)
+	return k.recoverFile(ctx, lost, donors)
 }

@@ -1,4 +1,4 @@
-package store
+package remote
 
 import (
 	"bytes"
@@ -9,10 +9,13 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/store/change"
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/shardfile"
 )
+
+// ErrOutdated means that a later checkpoint is needed: this one is from before a deletion, or from before the last that was saved.
+var ErrOutdated = errors.New("the checkpoint is outdated")
 
 // mostInherited files may stand in for one of the shard's own. More would make a restore slow.
 const mostInherited = 16
@@ -23,7 +26,7 @@ type Snapshot struct {
 	Inventory
 	readers     map[objects.Object]io.ReaderAt
 	moves       widen.State
-	store       *Store
+	tier        *Tier
 	packedState []byte
 }
 
@@ -36,81 +39,37 @@ func (s *Snapshot) Reader(o objects.Object) (io.ReaderAt, bool) {
 	return r, ok
 }
 
-// pinned is the published checkpoint at one instant.
-type pinned struct {
-	*published
-	files []*shardfile.File
-	removals
-	deleting  bool                // a later deletion has been applied
-	deletions shardfile.Deletions // up to the checkpoint
-	history   change.History      // which may go beyond it
-}
-
-// pin leaves out the state's bytes.
-func (sh *Shard) pin() (*pinned, error) {
-	sh.disk.Lock()
-	defer sh.disk.Unlock()
-	return sh.pinLocked()
-}
-
-func (sh *Shard) pinWithState() (*pinned, error) {
-	sh.disk.Lock()
-	defer sh.disk.Unlock()
-	cp, err := sh.pinLocked()
-	if err != nil {
-		return nil, err
-	}
-	if cp.published, err = cp.withState(sh.dir); err != nil {
-		sh.store.scrubs.request(&sh.wantsScrub) // which reports damage
-	}
-	return cp, err
-}
-
-func (sh *Shard) pinLocked() (*pinned, error) {
-	files, p, err := sh.view()
-	if err != nil {
-		return nil, err
-	}
-	cp := &pinned{published: &p, files: sh.publishedFiles(&p, files), deleting: sh.Deleting()}
-	sh.reading(func() {
-		cp.history = sh.history
-		cp.deletions = slices.DeleteFunc(slices.Clone(sh.deletions), func(d shardfile.Deletion) bool { return d.Index > p.position.Index })
-		cp.removals = removals{cp.deletions.Last(), sh.moves.DroppedAt, sh.mover.AllPurged(sh.published.position.Index, sh.deletions.Last())}
-	})
-	return cp, nil
-}
-
 // Snapshot pins the last published checkpoint. previous is the shard's latest saved inventory, from any replica, or nil.
 // The snapshot keeps its files wherever they still hold, so that little more than the entries since is new.
 // ErrOutdated means that previous is later than the checkpoint.
-func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
-	cp, err := sh.pinWithState()
+func (k *Keeper) Snapshot(previous *Inventory) (*Snapshot, error) {
+	cp, err := k.shard.Pin(true)
 	if err != nil {
-		return nil, sh.wrap(err)
+		return nil, k.wrap(err)
 	}
 	previous = cmp.Or(previous, new(Inventory))
-	if previous.Position.Index > cp.position.Index && cp.history.Holds(previous.Position) {
-		return nil, sh.wrap(ErrOutdated)
+	if previous.Position.Index > cp.Position.Index && cp.History.Holds(previous.Position) {
+		return nil, k.wrap(ErrOutdated)
 	}
-	s := &Snapshot{Inventory: Inventory{Position: cp.position, Floor: cp.floor, state: objects.Of(cp.state), removals: cp.removals}}
-	s.readers = map[objects.Object]io.ReaderAt{s.state: bytes.NewReader(cp.state)}
-	s.moves = cp.moves
-	s.store = sh.store
-	s.packedState = cp.state
-	offers := sh.currentOffers(cp.files)
+	s := &Snapshot{Inventory: Inventory{Position: cp.Position, Floor: cp.Floor, state: objects.Of(cp.State), removals: removals{cp.Deletions.Last(), cp.Dropped, cp.Purged}}}
+	s.readers = map[objects.Object]io.ReaderAt{s.state: bytes.NewReader(cp.State)}
+	s.moves = cp.Moves
+	s.tier = k.tier
+	s.packedState = cp.State
+	offers := k.currentOffers(cp.Files)
 	for _, o := range offers {
 		s.readers[o.stub.SamplesObject()] = o.samples
 	}
-	cp.files = slices.DeleteFunc(withOffers(cp.files, offers), func(f *shardfile.File) bool { return f.Newest() < cp.floor })
+	cp.Files = slices.DeleteFunc(withOffers(cp.Files, offers), func(f *shardfile.File) bool { return f.Newest() < cp.Floor })
 	own, inherited := cp.choose(previous)
 	s.files = inherited
 	for _, f := range own {
 		saved, err := previous.describe(f)
-		if errors.Is(err, ErrCorrupt) {
-			sh.store.scrubs.request(&sh.wantsScrub)
+		if errors.Is(err, block.ErrCorrupt) {
+			k.shard.Scrub()
 		}
 		if err != nil {
-			return nil, sh.wrap(f.Wrap(err))
+			return nil, k.wrap(f.Wrap(err))
 		}
 		s.files = append(s.files, saved)
 		s.readers[saved.object] = f
@@ -124,14 +83,14 @@ func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
 // The earlier files hold every entry up to their position. So an own file is needed only if it has later entries, or shares
 // entries with an earlier file that is left out. An earlier file is left out if it no longer holds, or if all the own files that
 // share its entries are in.
-func (cp *pinned) choose(previous *Inventory) (own []*shardfile.File, inherited []savedFile) {
+func (cp *Checkpoint) choose(previous *Inventory) (own []*shardfile.File, inherited []savedFile) {
 	if !cp.continues(previous) {
-		return cp.files, nil
+		return cp.Files, nil
 	}
 	var usable, outdated []savedFile
 	for _, saved := range previous.files {
 		switch {
-		case slices.ContainsFunc(cp.files, saved.Same) || saved.Newest() < cp.floor:
+		case slices.ContainsFunc(cp.Files, saved.Same) || saved.Newest() < cp.Floor:
 		case cp.outdates(saved, previous.Position.Index) || cp.meetsRemote(saved):
 			outdated = append(outdated, saved)
 		default:
@@ -139,7 +98,7 @@ func (cp *pinned) choose(previous *Inventory) (own []*shardfile.File, inherited 
 		}
 	}
 	var spared []*shardfile.File
-	for _, f := range cp.files {
+	for _, f := range cp.Files {
 		isNew := f.Index > previous.Position.Index
 		standIns := countSharing(usable, f)
 		hasStandIns := standIns > 0 && standIns <= mostInherited && countSharing(outdated, f) == 0
@@ -159,19 +118,19 @@ func (cp *pinned) choose(previous *Inventory) (own []*shardfile.File, inherited 
 }
 
 // continues reports whether the checkpoint has all that an inventory has, but for deletions and retention.
-func (cp *pinned) continues(previous *Inventory) bool {
-	purgedSince := cp.purged && (!previous.purged || previous.dropped != cp.dropped)
-	return cp.history.Holds(previous.Position) && previous.Floor <= cp.floor && !purgedSince
+func (cp *Checkpoint) continues(previous *Inventory) bool {
+	purgedSince := cp.Purged && (!previous.purged || previous.dropped != cp.Dropped)
+	return cp.History.Holds(previous.Position) && previous.Floor <= cp.Floor && !purgedSince
 }
 
 // outdates reports whether a deletion after an index may have changed what a saved file has.
-func (cp *pinned) outdates(saved savedFile, since uint64) bool {
-	return slices.ContainsFunc(cp.deletions, func(d shardfile.Deletion) bool { return d.Index > since && d.Touches(saved.Extent) })
+func (cp *Checkpoint) outdates(saved savedFile, since uint64) bool {
+	return slices.ContainsFunc(cp.Deletions, func(d shardfile.Deletion) bool { return d.Index > since && d.Touches(saved.Extent) })
 }
 
 // meetsRemote reports whether a saved file is remote, or shares entries with one that is. A restore could not take out what they repeat.
-func (cp *pinned) meetsRemote(saved savedFile) bool {
-	return saved.Remote || slices.ContainsFunc(cp.files, func(f *shardfile.File) bool { return f.Remote() && saved.SharesEntries(f.Holding().Stretch) })
+func (cp *Checkpoint) meetsRemote(saved savedFile) bool {
+	return saved.Remote || slices.ContainsFunc(cp.Files, func(f *shardfile.File) bool { return f.Remote() && saved.SharesEntries(f.Holding().Stretch) })
 }
 
 func countSharing(files []savedFile, f *shardfile.File) (n int) {
@@ -203,7 +162,7 @@ func (inv *Inventory) describe(f *shardfile.File) (savedFile, error) {
 		if err := f.CopyChecked(hash); err != nil {
 			return saved, err
 		}
-		f.Saved.Store(&objects.Object{[sha256.Size]byte(hash.Sum(nil)), f.Size()})
+		f.Saved.Store(&objects.Object{Hash: [sha256.Size]byte(hash.Sum(nil)), Size: f.Size()})
 	}
 	saved.object = *f.Saved.Load()
 	return saved, nil

@@ -1,4 +1,4 @@
-package store
+package remote
 
 import (
 	"bytes"
@@ -34,7 +34,7 @@ func (s *Snapshot) AddDuplicates(previous *Inventory) error {
 		if !isOwn || f.Retired.MinT > f.Retired.MaxT {
 			continue
 		}
-		pack := func() ([]byte, error) { return s.store.packCatalog(f) }
+		pack := func() ([]byte, error) { return s.tier.packCatalog(f) }
 		if earlier := previous.find(f); earlier != nil {
 			saved.catalog = earlier.catalog
 		}
@@ -86,12 +86,12 @@ func writeCatalog(out io.Writer, from *segment.Segment) error {
 	return segment.NewWriter(out).Finish(listings)
 }
 
-func (s *Store) packCatalog(f *shardfile.File) ([]byte, error) {
+func (t *Tier) packCatalog(f *shardfile.File) ([]byte, error) {
 	var catalog bytes.Buffer
 	if err := writeCatalog(&catalog, f.Segment); err != nil {
 		return nil, err
 	}
-	return s.encoder.EncodeAll(catalog.Bytes(), []byte(duplicateMark)), nil
+	return t.disk.Compress([]byte(duplicateMark), catalog.Bytes()), nil
 }
 
 // downloadDuplicate returns the bytes after the mark.
@@ -119,9 +119,9 @@ func downloadState(ctx context.Context, b objects.OfShard, inv *Inventory) ([]by
 }
 
 // downloadCatalog writes the catalog of a file whose samples are given up, from its stub or else from the duplicate.
-func (s *Store) downloadCatalog(ctx context.Context, from objects.OfShard, saved savedFile, out io.Writer) error {
+func (t *Tier) downloadCatalog(ctx context.Context, from objects.OfShard, saved savedFile, out io.Writer) error {
 	if saved.object.Size > 0 {
-		stub, err := s.spoolUnnamed(func(out io.Writer) error { return from.Download(ctx, saved.object, out) })
+		stub, err := t.spoolUnnamed(func(out io.Writer) error { return from.Download(ctx, saved.object, out) })
 		if err != nil {
 			return err
 		}
@@ -131,7 +131,7 @@ func (s *Store) downloadCatalog(ctx context.Context, from objects.OfShard, saved
 	if err != nil {
 		return err
 	}
-	catalog, err := s.decoder.DecodeAll(packed, nil)
+	catalog, err := t.disk.Decompress(packed)
 	if err == nil {
 		_, err = out.Write(catalog)
 	}
