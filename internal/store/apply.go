@@ -80,7 +80,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 		sh.upkeep(&batch.Upkeep{Floor: b.Floor, Sweep: sh.sweeps + 1})
 	case b.Step != nil:
 		sh.mover.ApplyStep(b, res)
-		sh.weighExemplars()
+		sh.exemplarKeeper.Weigh()
 	case sh.mover.Concerns(b):
 		sh.mover.Write(b, res, func() { sh.write(x, res) })
 	default:

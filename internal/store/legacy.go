@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/change"
+	"harborline.example/tidemark/internal/store/descriptions"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
@@ -103,7 +104,7 @@ func decodeUntaggedState(data []byte) (st state, err error) {
 	st.readProgress(r)
 	st.live.writes = change.RestoreWrites(change.ReadMarks(r))
 	st.rewrites = change.ReadRewrites(r, readHandle)
-	st.families = readFamilies(r)
+	st.descriptions = descriptions.Read(r)
 	form := spelledOut
 	if pooled {
 		form = wholeSets

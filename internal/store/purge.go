@@ -218,8 +218,7 @@ func (sh *Shard) prune(pos cluster.Position, step *widen.Entry, res *batch.Resul
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
 		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, Range: segment.AllTimes()}, sh.floor)
 		sh.mover.NoteRemoval(step.Metric)
-		sh.exemplars.Delete(d.Selectors, d.MinT, d.MaxT, isKept)
-		sh.weighExemplars()
+		sh.exemplarKeeper.Delete(d, isKept)
 	})
 }
 

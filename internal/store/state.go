@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"harborline.example/tidemark/internal/batch"
@@ -12,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/claims"
+	"harborline.example/tidemark/internal/store/descriptions"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/moves"
@@ -50,7 +50,7 @@ const isReturned, isLoaded, isStream = 1, 2, 4
 func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	out := &snapshot{state: *st, slots: len(st.live.places), series: capacity[:0], encodedReplicas: st.replicas.Append(nil)}
 	out.rewrites = st.rewrites.Folded()
-	out.families = maps.Clone(st.families)
+	out.descriptions = st.descriptions.Clone()
 	out.legacy = st.legacy.Clone()
 	out.registers = st.registers.Clone()
 	out.exemplars = exemplar.Table{}
@@ -109,7 +109,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateFence.Append(dst, st.appendFence)
 	dst = stateWrites.Append(dst, st.live.writes.All().Append)
 	dst = stateRewrites.Append(dst, func(dst []byte) []byte { return st.rewrites.Append(dst, appendHandle) })
-	dst = stateFamilies.Append(dst, st.families.append)
+	dst = stateFamilies.Append(dst, st.descriptions.Append)
 	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
 	dst = statePlaces.AppendLarge(dst, len(st.series), st.appendPlaces)
 	dst = stateDeletions.Append(dst, st.deletions.Append)
@@ -161,7 +161,7 @@ func decodeSections(sections []byte) (st state, places []head.Place, err error) 
 		case stateRewrites:
 			st.rewrites = change.ReadRewrites(r, readHandle)
 		case stateFamilies:
-			st.families = readFamilies(r)
+			st.descriptions = descriptions.Read(r)
 		case stateSeries:
 			st.loaded = st.live.read(r, withVariants)
 		case statePlaces:

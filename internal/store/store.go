@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/exemplars"
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/pairs"
@@ -81,7 +82,7 @@ type Store struct {
 	denseAfter               time.Duration
 	maxMetadata, maxMappings int64
 	shards                   atomic.Int64 // len(open)
-	exemplarShare            exemplarShare
+	exemplarBudget           *exemplars.Budget
 	findings                 findings
 
 	tier        *remote.Tier
@@ -109,7 +110,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64),
 	}
 	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)
-	s.exemplarShare.budget = cmp.Or(opts.MaxExemplarBytes, math.MaxInt64)
+	s.exemplarBudget = exemplars.NewBudget(opts.MaxExemplarBytes, s.exemplarKeepers)
 	if opts.SyncDir != nil {
 		s.syncDir = opts.SyncDir
 	}
@@ -203,6 +204,7 @@ func (s *Store) newShard(id cluster.ShardID) *Shard {
 	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), nextEvent: new(loggedEvent), state: emptyState(), published: nothingPublished()}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
 	sh.remote = s.tier.Keeper(shardForRemote{sh}, id, sh.dir)
+	sh.exemplarKeeper = exemplars.NewKeeper(&sh.exemplars, &sh.moves.State)
 	sh.mover = moves.NewMover(&sh.moves, shardForMoves{slotView{sh}})
 	sh.chooser = pairs.NewChooser(&sh.replicas, &shardForPairs{liveForPairs{&sh.state}, sh}, sh.mu.RLocker(), &sh.floor)
 	sh.arrivals.since = time.Now().UnixMilli()
@@ -224,7 +226,7 @@ func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
 	if s.ctx.Err() != nil {
 		return nil, sh.wrap(ErrClosed)
 	}
-	sh.weighExemplars()
+	sh.exemplarKeeper.Weigh()
 	sh.raiseHorizon(sh.horizon)
 	sh.remote.Attach(sh.files)
 	s.open[id] = sh

@@ -1,6 +1,7 @@
-package store_test
+package moves_test
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math"
@@ -26,6 +27,14 @@ import (
 	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/wire"
 )
+
+var seeds = flag.Uint64("seeds", 2, "number of seeds for each random test")
+
+func named(name string) labels.Labels { return labels.FromStrings("__name__", name) }
+
+func processOf(start int64) batch.Sender {
+	return batch.Sender{Claim: &batch.Claim{Traits: batch.Anonymous | batch.TrueStart, Start: start}}
+}
 
 // moving is a cluster of shards with one copy each, and a twin: one shard that gets the same writes, and from which nothing moves.
 type moving struct {

@@ -1,4 +1,4 @@
-package store
+package descriptions
 
 import (
 	"cmp"

@@ -1,4 +1,4 @@
-package store_test
+package exemplars_test
 
 import (
 	"math"

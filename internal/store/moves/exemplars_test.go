@@ -1,4 +1,4 @@
-package store_test
+package moves_test
 
 import (
 	"math"
