@@ -62,8 +62,9 @@ type Standing struct {
 	// Grown is the metrics that had grown when the tenant last reached its bound.
 	Grown map[Metric]bool `json:"grown,omitempty"`
 	// OthersLimit is how many series the metrics outside Grown may have together, while the tenant is at its bound.
-	OthersLimit int64     `json:"others_limit,omitempty"`
-	RefusedAt   time.Time `json:"refused_at,omitzero"`
+	OthersLimit int64 `json:"others_limit,omitempty"`
+	// RefusedAt is when a series was last refused while the tenant was at its bound.
+	RefusedAt time.Time `json:"refused_at,omitzero"`
 }
 
 // headroom applies the rule to one tenant. Its numbers are those of the last count, plus the series that were admitted since.
@@ -72,6 +73,7 @@ type headroom struct {
 	unsaved   bool
 	perMetric int64
 	isOverdue bool
+	lostAt    time.Time // when a series was last refused, for any cause
 
 	sizes  map[Metric]int64 // series that have not ended
 	total  int64            // of sizes
@@ -254,13 +256,23 @@ func (h *headroom) add(m Metric, isComputed bool, now time.Time) {
 	}
 }
 
+// noteRefusal takes a refusal for good. Only one at the bound moves RefusedAt. Otherwise TooManyLive would renew itself for ever
+// in a tenant whose series are short-lived.
 func (h *headroom) noteRefusal(now time.Time) {
-	h.unsaved = h.unsaved || !now.Truncate(time.Minute).Equal(h.RefusedAt.Truncate(time.Minute))
-	h.RefusedAt = now
+	h.lostAt = now
+	if h.isAtBound() {
+		h.unsaved = h.unsaved || !now.Truncate(time.Minute).Equal(h.RefusedAt.Truncate(time.Minute))
+		h.RefusedAt = now
+	}
 }
 
 func (h *headroom) refusedWithin(d time.Duration, now time.Time) bool {
 	return now.Sub(h.RefusedAt) < d
+}
+
+// lostWithin is refusedWithin for refusals of any cause.
+func (h *headroom) lostWithin(d time.Duration, now time.Time) bool {
+	return now.Sub(h.lostAt) < d || h.refusedWithin(d, now)
 }
 
 // saved returns a copy of the Standing with only its largest metrics.

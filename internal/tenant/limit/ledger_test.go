@@ -173,6 +173,20 @@ func TestARunawayWhoseTargetFlapsStopsAtThreeTimesTheQuota(t *testing.T) {
 	})
 }
 
+func TestShortLivedSeriesAreFreeAgain15MinutesAfterARefusal(t *testing.T) {
+	inWorld(t, 10, func(w *world) {
+		require.Equal(t, 1, w.write(samplesOf("m", 0, 21)))
+		refusedAt := time.Now()
+		w.write(markers(samplesOf("m", 0, 20)))
+		for n := 10; time.Since(refusedAt) < 2*HeadroomLasts; n++ {
+			isFree := time.Since(refusedAt) > HeadroomLasts
+			lost := w.keep(scrapeEvery, samplesOf("m", 10*n, 10))
+			require.False(t, isFree && lost > 0, "after %v", time.Since(refusedAt))
+			w.write(markers(samplesOf("m", 10*n, 10)))
+		}
+	})
+}
+
 func TestARunawayGainsNothingByMakingItsSenderLag(t *testing.T) {
 	inWorld(t, 100, func(w *world) {
 		steady, runaway := w.withRunaway()
