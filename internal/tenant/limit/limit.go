@@ -1,7 +1,7 @@
 // Package limit holds tenants to their quotas. A quota is for the whole cluster, and is never divided among gateways or nodes.
 //
-// Series are counted at one gateway for each tenant, its home, which the others ask. headroom.go has the rule, and ledger.go feeds it
-// with counts. Only a new series is ever refused. While the cluster cannot tell whether one fits, its sender must try again.
+// Series are counted at one gateway for each tenant, its home, which the others ask. headroom.go has the rule, ledger.go judges claims by it, and
+// count.go brings the counts. Only a new series is ever refused. While the cluster cannot tell whether one fits, its sender must try again.
 //
 // Samples are counted at every gateway, which hears what the others have taken.
 package limit
