@@ -44,6 +44,20 @@ type handover struct {
 	first, last int64
 	// sightings has one for each scrape. It lists the scrapes that had all of the series which are sighted in that one.
 	sightings []sighting
+	// successors has the times at which each series that begins is sighted. Equal lists count once.
+	successors [][]int64
+}
+
+// after returns the handover as a series sees it whose last value before the handover is shown at t.
+func (h *handover) after(t int64) *handover {
+	seen := &handover{Scrape: h.Scrape, first: math.MaxInt64, last: math.MinInt64}
+	for _, times := range h.successors {
+		if i, _ := slices.BinarySearch(times, t); i < len(times) {
+			seen.first = min(seen.first, times[i])
+			seen.last = max(seen.last, times[i])
+		}
+	}
+	return seen
 }
 
 // FindHandovers takes the Events of all of a kin in some range.
@@ -61,6 +75,9 @@ func FindHandovers(events []Event) Handovers {
 	for _, e := range events {
 		if !e.Begins {
 			ends[begun.of(e)] = true
+			for _, h := range begun.within(spanAround(e.T, e.Near())) {
+				ends[h] = ends[h] || trial.anyBeginning
+			}
 		}
 	}
 	found := slices.Clone(slices.DeleteFunc(begun, func(h *handover) bool { return !ends[h] })) // Caches keep it.
@@ -73,6 +90,13 @@ func FindHandovers(events []Event) Handovers {
 }
 
 func (h *handover) add(e Event) {
+	var times []int64
+	for _, s := range e.sightings {
+		times = append(times, s.T)
+	}
+	if e.Begins && !slices.ContainsFunc(h.successors, func(known []int64) bool { return slices.Equal(known, times) }) {
+		h.successors = append(h.successors, times)
+	}
 	if e.takeover < math.MaxInt64 {
 		h.first = min(h.first, e.takeover)
 		h.last = max(h.last, e.takeover)
@@ -138,6 +162,15 @@ func (hs Handovers) AppendMarkers(dst []Marker, e Event) []Marker {
 	}
 	near := hs.within(spanAround(e.T, e.Near()))
 	e.samples = near.align(e)
+	if trial.nextShown {
+		lastValue := int64(math.MinInt64)
+		for _, s := range e.samples {
+			if s.shown && !s.isMarker && s.T < own.T {
+				lastValue = s.T
+			}
+		}
+		own = own.after(lastValue)
+	}
 	takeover := own.first
 	early := e.tooEarlyFor(own)
 	var (
