@@ -92,7 +92,7 @@ const (
 // ProcessLabel is added to the series of a process that got Beside, as in otel_stream="2026-03-01T09:30:00.000015Z".
 // The series stays on its shard.
 func ProcessLabel(start int64) labels.Label {
-	return labels.Label{Name: placement.ProcessLabel, Value: time.Unix(0, start).UTC().Truncate(Trial.LabelUnit).Format(time.RFC3339Nano)}
+	return labels.Label{Name: placement.ProcessLabel, Value: time.Unix(0, start).UTC().Format(time.RFC3339Nano)}
 }
 
 // EndOfFormer returns the claim and the value of a float that ends a series at the float's time, if a query would find

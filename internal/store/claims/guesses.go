@@ -58,7 +58,7 @@ func (c *claimant) guessVersionsEnd(slot uint32, began int64) batch.Cause {
 	case last >= c.t || len(c.standingGuesses(c.sh.Key(slot), last+1, c.t)) > 0:
 	case last < began:
 		c.guessEnd(slot, c.firstExport(began, min(c.t, overdue)))
-	case overdue <= c.t && !(c.sharedExport(last) && (!batch.Trial.SharesFirst || c.sharedExport(times[0]))):
+	case overdue <= c.t && !c.sharedExport(last):
 		c.guessEnd(slot, overdue)
 	}
 	return batch.Found

@@ -175,8 +175,8 @@ func (s series) plainAfter(t int64) (beatUntil, absentUntil int64) {
 		if b, ok := better.beatAt(t); ok {
 			beatUntil = max(beatUntil, b.to)
 		}
-		if next := better.after(t - max(Reach, trial.loneReach) - 1); next < len(better.T) {
-			absentUntil = min(absentUntil, better.T[next]-max(Reach, trial.loneReach)-1)
+		if next := better.after(t - Reach - 1); next < len(better.T) {
+			absentUntil = min(absentUntil, better.T[next]-Reach-1)
 		}
 	}
 	return beatUntil, absentUntil

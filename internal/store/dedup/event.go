@@ -3,7 +3,6 @@ package dedup
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 	"strconv"
 
@@ -44,8 +43,6 @@ type Event struct {
 	interval  int64
 	samples   []nearSample
 	sightings []sighting
-	// takeover is when a series that Begins is first shown, or math.MaxInt64. It is KinReach earlier if that was over an interval ago.
-	takeover int64
 }
 
 type nearSample struct {
@@ -177,7 +174,6 @@ func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
 	sortByTime(e.samples)
 	e.interval = e.findInterval(around)
 	e.findSightings()
-	e.takeover = e.findTakeover()
 	e.Digest = e.digest()
 	return true
 }
@@ -191,22 +187,6 @@ func (s Stream) around(t, reach int64, eachSide int) Stream {
 	s.T = s.T[from:to]
 	s.V = s.V[from:to]
 	return s
-}
-
-func (e *Event) findTakeover() int64 {
-	since := int64(math.MaxInt64)
-	for _, s := range e.samples {
-		endsIt := s.shown || s.Replica == e.Replica // A rival may have ended the series at a marker that is not shown.
-		if s.isMarker && endsIt && s.T <= e.T {
-			since = math.MaxInt64
-		} else if s.shown && !s.isMarker && e.Begins {
-			since = min(since, s.T)
-		}
-	}
-	if since < e.T-e.gap {
-		return e.T - KinReach
-	}
-	return since
 }
 
 func (e *Event) findSightings() {
@@ -240,7 +220,7 @@ func (e *Event) digest() uint64 {
 	b := make([]byte, 0, 256)
 	add := func(sc Scrape) { b = binary.AppendVarint(binary.AppendUvarint(b, uint64(sc.Replica)), sc.T) }
 	add(e.Scrape)
-	b = binary.AppendVarint(strconv.AppendBool(b, e.Begins), e.takeover)
+	b = strconv.AppendBool(b, e.Begins)
 	b = binary.AppendVarint(b, e.skew())
 	for _, s := range e.sightings {
 		add(s.Scrape)

@@ -16,7 +16,7 @@ import (
 //
 //   - Never both. A series ends where a rival is shown. That is a value from a replica that lacks the series, of kin that
 //     the series' last shown scrape lacked.
-//   - Never neither. A series that is handed over lasts until a successor is shown.
+//   - Never neither. A series that is handed over lasts until a successor is next shown.
 //
 // A marker whose timestamp is off its scrape's (see Skew) belongs to the nearest in which its replica begins a series, and counts at that time.
 //
@@ -40,24 +40,10 @@ type Handovers []*handover
 
 type handover struct {
 	Scrape
-	// The successors take over from first to last. If none does, first is above last.
-	first, last int64
+	// successors has the times of the sightings of each series that begins. Equal lists count once.
+	successors [][]int64
 	// sightings has one for each scrape. It lists the scrapes that had all of the series which are sighted in that one.
 	sightings []sighting
-	// successors has the times at which each series that begins is sighted. Equal lists count once.
-	successors [][]int64
-}
-
-// after returns the handover as a series sees it whose last value before the handover is shown at t.
-func (h *handover) after(t int64) *handover {
-	seen := &handover{Scrape: h.Scrape, first: math.MaxInt64, last: math.MinInt64}
-	for _, times := range h.successors {
-		if i, _ := slices.BinarySearch(times, t); i < len(times) {
-			seen.first = min(seen.first, times[i])
-			seen.last = max(seen.last, times[i])
-		}
-	}
-	return seen
 }
 
 // FindHandovers takes the Events of all of a kin in some range.
@@ -67,7 +53,7 @@ func FindHandovers(events []Event) Handovers {
 	for _, e := range events {
 		if e.Begins && !isKnown[e.Scrape] {
 			isKnown[e.Scrape] = true
-			begun = append(begun, &handover{Scrape: e.Scrape, first: math.MaxInt64, last: math.MinInt64})
+			begun = append(begun, &handover{Scrape: e.Scrape})
 		}
 	}
 	slices.SortFunc(begun, func(a, b *handover) int { return cmp.Compare(a.T, b.T) })
@@ -75,9 +61,6 @@ func FindHandovers(events []Event) Handovers {
 	for _, e := range events {
 		if !e.Begins {
 			ends[begun.of(e)] = true
-			for _, h := range begun.within(spanAround(e.T, e.Near())) {
-				ends[h] = ends[h] || trial.anyBeginning
-			}
 		}
 	}
 	found := slices.Clone(slices.DeleteFunc(begun, func(h *handover) bool { return !ends[h] })) // Caches keep it.
@@ -90,16 +73,8 @@ func FindHandovers(events []Event) Handovers {
 }
 
 func (h *handover) add(e Event) {
-	var times []int64
-	for _, s := range e.sightings {
-		times = append(times, s.T)
-	}
-	if e.Begins && !slices.ContainsFunc(h.successors, func(known []int64) bool { return slices.Equal(known, times) }) {
-		h.successors = append(h.successors, times)
-	}
-	if e.takeover < math.MaxInt64 {
-		h.first = min(h.first, e.takeover)
-		h.last = max(h.last, e.takeover)
+	if e.Begins {
+		h.addSuccessor(e)
 	}
 	for _, s := range e.sightings {
 		i := slices.IndexFunc(h.sightings, func(known sighting) bool { return known.Scrape == s.Scrape })
@@ -109,6 +84,37 @@ func (h *handover) add(e Event) {
 		}
 		h.sightings[i].had = slices.DeleteFunc(h.sightings[i].had, func(sc Scrape) bool { return !slices.Contains(s.had, sc) })
 	}
+}
+
+func (h *handover) addSuccessor(e Event) {
+	var times []int64
+	for _, s := range e.sightings {
+		times = append(times, s.T)
+	}
+	if !slices.ContainsFunc(h.successors, func(known []int64) bool { return slices.Equal(known, times) }) {
+		h.successors = append(h.successors, times)
+	}
+}
+
+// takeover returns when the first and the last of the successors take over from an Event's series. If none does, the span is empty.
+//
+// A successor takes over when it is next shown after that series' last value. An earlier sighting does not count. For example, a
+// paused vmagent stamps Y with a time before the change. The other replica's X is shown after it, and must last until the next Y.
+func (h *handover) takeover(e Event) span {
+	lastValue := int64(math.MinInt64)
+	for _, s := range e.samples {
+		if s.shown && !s.isMarker && s.T < h.T {
+			lastValue = s.T
+		}
+	}
+	all := span{math.MaxInt64, math.MinInt64}
+	for _, times := range h.successors {
+		if i, _ := slices.BinarySearch(times, lastValue); i < len(times) {
+			all.from = min(all.from, times[i])
+			all.to = max(all.to, times[i])
+		}
+	}
+	return all
 }
 
 func (hs Handovers) within(times span) Handovers {
@@ -162,17 +168,8 @@ func (hs Handovers) AppendMarkers(dst []Marker, e Event) []Marker {
 	}
 	near := hs.within(spanAround(e.T, e.Near()))
 	e.samples = near.align(e)
-	if trial.nextShown {
-		lastValue := int64(math.MinInt64)
-		for _, s := range e.samples {
-			if s.shown && !s.isMarker && s.T < own.T {
-				lastValue = s.T
-			}
-		}
-		own = own.after(lastValue)
-	}
-	takeover := own.first
-	early := e.tooEarlyFor(own)
+	takeover := own.takeover(e)
+	early := e.tooEarlyFor(takeover)
 	var (
 		last   Scrape // of the last value that is shown
 		isLive bool
@@ -188,8 +185,8 @@ func (hs Handovers) AppendMarkers(dst []Marker, e Event) []Marker {
 	for _, s := range e.samples {
 		switch {
 		case s.isMarker && early.from <= s.T && min(s.T, s.stamped().T) <= early.to: // Samples beyond the Event's reach may make Choose show any of them.
-			endBefore(takeover)
-			dst = append(dst, Marker{s.stamped(), Hidden, !s.delayed}, Marker{Scrape: Scrape{T: takeover}, Fate: Added})
+			endBefore(takeover.from)
+			dst = append(dst, Marker{s.stamped(), Hidden, !s.delayed}, Marker{Scrape: Scrape{T: takeover.from}, Fate: Added})
 			isLive = false
 		case !s.shown:
 		case !s.isMarker:
@@ -230,17 +227,17 @@ func (hs Handovers) align(e Event) []nearSample {
 
 // tooEarlyFor returns the times at which a marker would end the series before a successor is shown. If only some are shown at
 // a marker's time, it is moved to that same time. The store can then tell that deleting those would change it.
-func (e Event) tooEarlyFor(h *handover) span {
-	early := span{math.MaxInt64, min(h.first, h.last-1)}
-	if e.Begins || h.first > e.T+e.Near() {
+func (e Event) tooEarlyFor(takeover span) span {
+	early := span{math.MaxInt64, min(takeover.from, takeover.to-1)}
+	if e.Begins || takeover.from > e.T+e.Near() {
 		return early
 	}
 	for _, s := range e.samples {
-		if s.shown && !s.isMarker && s.T <= h.first {
+		if s.shown && !s.isMarker && s.T <= takeover.from {
 			early.from = s.T + 1
 		}
 	}
-	early.from = max(early.from, e.T-e.gap+1, h.first-2*e.interval)
+	early.from = max(early.from, e.T-e.gap+1, takeover.from-2*e.interval)
 	return early
 }
 

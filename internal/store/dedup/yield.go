@@ -1,9 +1,6 @@
 package dedup
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 const (
 	// longestInterval in common use is Prometheus' lookback. A lone sample is taken to have it.
@@ -48,7 +45,7 @@ func (c *Chooser) IsOverBudget() bool { return c.Budget > 0 && c.Spent > c.Budge
 // stand for it: one within half an interval, or two with no hole between them.
 func (s series) repeatsLoneScrape(rank, i int) bool {
 	own := &s[rank]
-	window := spanAround(own.T[i], cmp.Or(trial.loneReach, Reach))
+	window := spanAround(own.T[i], Reach)
 	if !own.isLone(i, window) {
 		return false
 	}
@@ -76,11 +73,7 @@ func (tr *track) isLone(i int, window span) bool {
 
 // loneInterval returns the shorter gap beside sample i, or an hour if the window holds neither.
 func (tr *track) loneInterval(i int, window span) int64 {
-	interval := cmp.Or(trial.interval, trial.loneInterval, 3600_000)
-	hasGap := tr.has(i-1, window) || tr.has(i+1, window)
-	if !hasGap && trial.unknownInterval > 0 {
-		return trial.unknownInterval
-	}
+	interval := int64(3600_000)
 	for _, j := range [...]int{i, i + 1} {
 		if tr.has(j-1, window) && tr.has(j, window) {
 			interval = min(interval, tr.gapBefore(j))
@@ -139,7 +132,7 @@ func (x *candidate) findInterval() int64 {
 			return interval
 		}
 	}
-	return cmp.Or(trial.interval, trial.unknownInterval, longestInterval)
+	return longestInterval
 }
 
 // yieldsTo reports whether a better stream leaves no room for the candidate.
