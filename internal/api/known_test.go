@@ -62,5 +62,5 @@ func TestKnownAnUndatedDeletionThatHasWaitedInAProxyIsApplied(t *testing.T) {
 		require.Equal(t, http.StatusNoContent, w.Code, w.Body.String())
 		broken = errors.New("a deletion is applied 12 s after it was sent")
 	}
-	knownbug.Open(t, "proxy-delays-deletion", broken)
+	knownbug.Limit(t, "proxy-delays-deletion", broken)
 }

@@ -34,7 +34,7 @@ func TestKnownZeroedLastRecordsOfAClosedSegmentPassForPadding(t *testing.T) {
 	if _, err := copyLogs(t.TempDir(), dir); err == nil {
 		broken = errors.New("the log passes without its second record")
 	}
-	knownbug.Open(t, "import-passes-zeroed-end", broken)
+	knownbug.Limit(t, "import-passes-zeroed-end", broken)
 }
 
 // Prometheus has crashed, so the segment has no padding, and has gone on in the next. The damage comes later.
@@ -61,5 +61,5 @@ func TestKnownZeroedLastRecordsBeforeARestartFailNoImport(t *testing.T) {
 		require.Len(t, loaded.Zeroed, 1)
 		broken = errors.New("the import lacks the second record, and only warns")
 	}
-	knownbug.Open(t, "import-refuses-trailing-zeros", broken)
+	knownbug.Limit(t, "import-refuses-trailing-zeros", broken)
 }

@@ -145,7 +145,7 @@ func TestKnownTwoEqualExemplarsOfAPairCountAsOne(t *testing.T) {
 	if table.Len() != 2 {
 		broken = errors.New("the second event is not stored")
 	}
-	knownbug.Open(t, "pair-histories-alike", broken)
+	knownbug.Limit(t, "pair-histories-alike", broken)
 }
 
 func TestShare(t *testing.T) {

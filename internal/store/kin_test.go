@@ -133,7 +133,7 @@ func TestAChangeJustAfterAFaultLeavesOneSeriesInHistory(t *testing.T) {
 
 func TestKnownAChangeJustAfterAFaultShowsBothSeriesUntilTheOthersScrape(t *testing.T) {
 	for _, fault := range []string{"!", "R"} {
-		knownbug.Open(t, "pair-failure-then-change-shows-both", playScrapes(t, storetest.New(t), changeAfter(fault)))
+		knownbug.Limit(t, "pair-failure-then-change-shows-both", playScrapes(t, storetest.New(t), changeAfter(fault)))
 	}
 }
 

@@ -45,6 +45,6 @@ In two runs with kills and lost targets, the old build had three changes and two
 
 - `Choose` still sees a marker at its own time. If another replica's scrape lies between the two, and the label changes just then, it can show other values.
   `TestKnownAScrapeBetweenAMarkerAndItsOwnCanHideAHandover` has such a world. Of 40,000 worlds with any phases, 4 of a label and 4 of a histogram are wrong too. They were not traced.
-- A vmagent that is paused can stamp its next scrape with a time from before the pause. The label then seems to change, go back and change again, which is [open](../pair-handovers.md#still-open) beside a fault.
-  Over two pauses of about 10 s, 200 targets had two series or none 15 times, for up to 5 s. In some of those the test's target may have answered late. No fix was tried.
-  `TestKnownAScrapeThatIsStampedBeforeAPauseCanLeaveNoSeries` has the times of one.
+- A vmagent that is paused can stamp its next scrape with a time from before the pause. The label then seems to change, go back and change again.
+  Over two pauses of about 10 s, 200 targets had two series or none 15 times, for up to 5 s. In some of those the test's target may have answered late. That is [now mended](../pairs-last-rows.md#a-label-that-changes), unless the replicas scrape in step.
+  `TestAScrapeThatIsStampedBeforeAPauseLeavesOneSeries` has the times of one.

@@ -8,6 +8,8 @@
 
 **Fix.** Within 10 s after a better stream's fall, a sample is hidden if its own stream has that fall still to come.
 
+That covered only the script's skew, and [a rule has replaced it](../pair-reading-order.md).
+
 **Cost.** The function's version rises, so stored turns become unknown and reads of pairs' older samples choose again. That was not timed. A gauge with the same shape may keep a hole of one scrape.
 
 **Test.** `TestAResetCountsOnceWhenTheStandbysClockIsAhead`.

@@ -125,5 +125,5 @@ func TestKnownReplicasOfAReleaseDifferInEmptyBuckets(t *testing.T) {
 	if !cut.H[0].Equals(whole.H[0]) {
 		broken = fmt.Errorf("one replica lists the buckets %v, and another %v", cut.H[0].PositiveBuckets, whole.H[0].PositiveBuckets)
 	}
-	knownbug.Open(t, "released-padding-differs-by-replica", broken)
+	knownbug.Limit(t, "released-padding-differs-by-replica", broken)
 }

@@ -2,6 +2,8 @@ package dedup_test
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -27,15 +29,35 @@ func TestAResetCountsOnceWhenTheStandbysClockIsAhead(t *testing.T) {
 				}
 				b = append(b, point{at - 1 + ahead, read(at - 1)})
 			}
-			shown, resets := shownOf(false, a, b), 0
-			for i := 1; i < len(shown); i++ {
-				if shown[i].v < shown[i-1].v {
-					resets++
-				}
-			}
-			require.Equal(t, 1, resets, "every %g s, %g s ahead", every, ahead)
+			require.Equal(t, 1, resetsOf(shownOf(false, a, b)), "every %g s, %g s ahead", every, ahead)
 		}
 	}
+}
+
+// A counter resets every four scrapes, just after b's. b's clock is 35 s ahead, and a misses a scrape.
+// A gauge of that shape must have its hole filled.
+func TestKnownACounterThatResetsAgainAndAgainPassesForAGauge(t *testing.T) {
+	var a, b []point
+	for at := 60.0; at <= 1380; at += 60 {
+		if at != 1020 {
+			a = append(a, point{at, math.Mod(at, 240)})
+		}
+		b = append(b, point{at - 1 + 35, math.Mod(at-1, 240)})
+	}
+	var effect error
+	if shown := resetsOf(shownOf(false, a, b)); shown != resetsOf(a) {
+		effect = fmt.Errorf("%d resets show as %d", resetsOf(a), shown)
+	}
+	knownbug.Limit(t, "pair-reading-order", effect)
+}
+
+func resetsOf(list []point) (resets int) {
+	for i := 1; i < len(list); i++ {
+		if list[i].v < list[i-1].v {
+			resets++
+		}
+	}
+	return resets
 }
 
 func TestScrapesUpToAnHourApartCountOnce(t *testing.T) {
@@ -101,7 +123,7 @@ func TestKnownAStandbysFirstFailureShowsBesideASlowScrape(t *testing.T) {
 	if shown[len(shown)-1].v == 0 {
 		broken = errors.New("up reads 0 although the preferred replica has missed no scrape")
 	}
-	knownbug.Open(t, "slow-scrape-shows-false-down", broken)
+	knownbug.Limit(t, "slow-scrape-shows-false-down", broken)
 }
 
 // b's first scrape that is not also a's last one is in answers once b has made two more.

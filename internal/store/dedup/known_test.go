@@ -24,7 +24,7 @@ func misjudgedWorlds() []uint64 { return []uint64{764, 2222, 678, 739, 806, 1010
 
 func TestKnownANewIntervalAndMissedScrapesCanBeMistaken(t *testing.T) {
 	for _, seed := range misjudgedWorlds() {
-		knownbug.Open(t, "pair-interval-misjudged", worldOf(seed).checkScrapes())
+		knownbug.Limit(t, "pair-interval-misjudged", worldOf(seed).checkScrapes())
 	}
 }
 
@@ -36,7 +36,7 @@ func TestKnownTheLastScrapeOfAPairThatHasStoppedCanStayHidden(t *testing.T) {
 	if runs := new(Chooser).Choose([][]Stream{{a, b}}, false)[0]; len(runs) == 1 {
 		err = errors.New("the scrape at 46 s is not shown")
 	}
-	knownbug.Open(t, "pair-last-scrape-hidden", err)
+	knownbug.Limit(t, "pair-last-scrape-hidden", err)
 }
 
 // The interval is 15 s. With one of a minute, these would be one scrape.

@@ -174,7 +174,7 @@ func TestKnownAFirstSuccessEndsAnothersOnlyFailure(t *testing.T) {
 	if !slices.Contains(r.latest("up"), 0) {
 		broken = errors.New("b is down, but no up is 0")
 	}
-	knownbug.Open(t, "otlp-slow-start-hides-down-target", broken)
+	knownbug.Limit(t, "otlp-slow-start-hides-down-target", broken)
 }
 
 func TestATargetKeepsItsUpThroughAReboot(t *testing.T) {
@@ -216,7 +216,7 @@ func TestKnownTheOnlySilentTargetTakesAFailureWithItsPhase(t *testing.T) {
 	if ups := upAfterRollout(t, 1); slices.Contains(ups, 0) {
 		broken = fmt.Errorf("up reads %v", ups)
 	}
-	knownbug.Open(t, "otlp-rollout-revives-dead-pods", broken)
+	knownbug.Limit(t, "otlp-rollout-revives-dead-pods", broken)
 }
 
 // afterReboot returns two hosts' new collectors. The old ones have made four scrapes.
@@ -252,7 +252,7 @@ func TestKnownAHostThatIsDownAfterARebootCanHaveTwoUps(t *testing.T) {
 	if ups := r.latest("up"); len(ups) != 2 {
 		broken = fmt.Errorf("two targets' up reads %v", ups)
 	}
-	knownbug.Open(t, "otlp-reboot-leaves-up-0", broken)
+	knownbug.Limit(t, "otlp-reboot-leaves-up-0", broken)
 }
 
 func TestAFailureAndItsMarkersMayComeApart(t *testing.T) {

@@ -21,7 +21,7 @@ func TestKnownTwinsWithOnlyGaugesAreMergedInSilence(t *testing.T) {
 	if len(r.times()) == 1 && !r.warns("m") {
 		broken = errors.New("two processes have one series, and no answer says so")
 	}
-	knownbug.Open(t, "k6-otlp-merges-streams", broken)
+	knownbug.Limit(t, "k6-otlp-merges-streams", broken)
 }
 
 // Two processes with equal counts send the same.
@@ -35,7 +35,7 @@ func TestKnownAStartThatWobblesPassesForASecondWriter(t *testing.T) {
 		if r.warns("m_total") {
 			broken = fmt.Errorf("one process has a warning and %d series", len(r.times()))
 		}
-		knownbug.Open(t, "otlp-start-wobbles", broken)
+		knownbug.Limit(t, "otlp-start-wobbles", broken)
 	}
 }
 
@@ -70,5 +70,5 @@ func TestKnownAnOldVersionCountsUntilItMissesAnExport(t *testing.T) {
 	if len(r.latest("g")) == 2 {
 		broken = errors.New("one process has two series")
 	}
-	knownbug.Open(t, "otlp-gauges-without-start-keep-old-version", broken)
+	knownbug.Limit(t, "otlp-gauges-without-start-keep-old-version", broken)
 }

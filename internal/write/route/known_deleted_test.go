@@ -31,5 +31,5 @@ func TestKnownAnEarlierReleasesDeletionDoesNotHoldAnOldShardBack(t *testing.T) {
 	if !back.Forgets(w.witness.getLocked(saltOf(m), 0)) {
 		broken = errors.New("the old shard may go on from before the move, with the deleted series")
 	}
-	knownbug.Open(t, "salvage-revives-deleted", broken)
+	knownbug.Limit(t, "salvage-revives-deleted", broken)
 }
