@@ -1,8 +1,11 @@
 package batch
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -106,3 +109,22 @@ const (
 // FilledStream is the value of StreamLabel under which a backfill of rules writes near the samples that replicas have recorded.
 // It sorts last, since 0.4.0 takes it for a replica's name.
 const FilledStream = "~~backfill"
+
+// RevisionPrefix begins the values of StreamLabel under which a repair of rules replaces recorded samples. They need level.Grown.
+const RevisionPrefix = "~~revision-"
+
+// RevisionStream names the stream of each time's n-th revision, from 1. A later revision's name sorts later.
+func RevisionStream(n int) string { return fmt.Sprintf("%s%06d", RevisionPrefix, n) }
+
+// RevisionOf reverses RevisionStream. It returns 0 for any other name.
+func RevisionOf(name string) int {
+	number, ok := strings.CutPrefix(name, RevisionPrefix)
+	if !ok {
+		return 0
+	}
+	n, err := strconv.ParseUint(number, 10, 31)
+	if err != nil {
+		return 0
+	}
+	return int(n)
+}

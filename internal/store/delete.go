@@ -174,7 +174,11 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 		sh.discardRewrite()
 		sh.rewrite = &rewrite{entry: entry, selectors: d.Selectors, files: map[*shardfile.File]spooled{}}
 	}
-	defer func() { sh.rewrite.until = time.Now().Add(preparedFor) }()
+	sh.deletionDue.Store(new(time.Now().Add(preparedFor)))
+	defer func() {
+		sh.rewrite.until = time.Now().Add(preparedFor)
+		sh.deletionDue.Store(new(sh.rewrite.until))
+	}()
 	files, _, err := sh.view()
 	if err == nil {
 		err = sh.rewrite.extend(r)
@@ -250,6 +254,7 @@ func (sh *Shard) discardRewrite() {
 		}
 	}
 	sh.rewrite = nil
+	sh.deletionDue.Store(nil)
 }
 
 // mayCompact reports whether no deletion depends on the files as they are. The caller holds compacting.

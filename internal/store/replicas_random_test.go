@@ -200,6 +200,33 @@ func TestFilledSamplesShowWhatTheFunctionChooses(t *testing.T) {
 	})
 }
 
+// A repair revises any sample, some of them several times, and adds some. It may do so at the series' newest time.
+func TestRevisionsShowWhatTheFunctionChooses(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		m := &pairModel{Shard: storetest.Open(t, storetest.NewStore(t), 7), peer: storetest.NewStore(t), t: t, rng: rand.New(rand.NewPCG(seed, 4))}
+		sc := storetest.Scrapes{
+			Replicas: [][]string{{""}, {""}, {"", "b"}}[seed%3], Interval: []int64{1000, 15_000, 180_000}[m.rng.IntN(3)],
+			FaultOneIn: []int{15, 150}[m.rng.IntN(2)], Targets: 1, Start: 1e9, Count: 60,
+		}
+		revisions := map[string]int{}
+		for _, r := range storetest.RandomReplicas(m.rng, sc) {
+			m.sendAndCheckNews(r)
+			if m.rng.IntN(3) == 0 {
+				s := r.Samples[m.rng.IntN(len(r.Samples))]
+				s.T += (1 - m.rng.Int64N(2<<m.rng.IntN(5))) * sc.Interval
+				s.V = []float64{s.V, 0, 7, math.Float64frombits(value.StaleNaN)}[m.rng.IntN(4)]
+				s.Native = s.Native && !value.IsStaleNaN(s.V)
+				key := fmt.Sprint(s.Labels, s.T)
+				revisions[key]++
+				s.Replica = batch.RevisionStream(revisions[key])
+				m.sendAndCheckNews(storetest.Request{Samples: []storetest.Sample{s}})
+			}
+			m.disturb(sc)
+			m.checkReads(sc)
+		}
+	})
+}
+
 func (m *pairModel) sendAndCheckNews(r storetest.Request) {
 	position, before := m.Position(), m.shown
 	newestBefore := map[string]int64{}

@@ -48,14 +48,15 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 	}
 	evaluator := eval.Evaluator{Query: c.query, ExternalLabels: cfg.ExternalLabels, ExternalURL: cmp.Or(cfg.ExternalURL, own)}
 	evaluator.MaxResultBytes = ruler.ResultsShare(memory)
+	floor := func(id string) int64 { return max(c.floor(), tenantFloor(tenant.ID(id))) }
+	repairs := ruleRepairs{ruleCluster: c, floorOf: floor, maxBytes: evaluator.MaxResultBytes / 4}
 	r := ruler.New(ruler.Config{
-		Self: string(p.Self.ID), Cluster: c, Memory: memory, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
+		Self: string(p.Self.ID), Cluster: c, Repairs: repairs, Memory: memory, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
 		Client: &http.Client{CheckRedirect: redirect.Repeat}, Clock: c.clock, Logger: p.Logger, Registerer: p.Registry,
 	})
 	controlapi.Handle(p.Server, rulesMethod, func(_ context.Context, req ruler.PeerRequest, _ []byte) (ruler.PeerReply, []byte, error) {
 		return r.Answer(req), nil, nil
 	})
-	floor := func(id string) int64 { return max(c.floor(), tenantFloor(tenant.ID(id))) }
 	past := history.New(history.Config{
 		Evaluator: evaluator, Writer: c, Floor: floor, Now: r.Now, Contain: r.Contain, Memory: memory, StreamLabel: batch.StreamLabel,
 	})

@@ -46,6 +46,8 @@ type Recorded struct {
 	Tally
 	Output Output
 	After  Recording
+	// FailedAt is the times of the samples that the failed evaluations would have had.
+	FailedAt []int64
 }
 
 // Record evaluates a recording rule. Its errors are Transient. A failed evaluation writes nothing and ends no series.
@@ -74,6 +76,7 @@ func (e *Evaluator) Record(ctx context.Context, task Task, before Recording) (Re
 		}
 		res.note(err)
 		if err != nil {
+			res.FailedAt = append(res.FailedAt, t.span.At(i)-g.Offset)
 			return
 		}
 		res.After.At = t.span.At(i) - g.Offset

@@ -24,7 +24,7 @@ func (o output) ofReplicas(match labels.MatchType, name string) output {
 
 // notePaired moves f.pairedUntil to the last interval of a batch in which some sample has a replica's name.
 func (f *filler) notePaired(ctx context.Context, b *batch) error {
-	recorded := f.output.ofReplicas(labels.MatchNotRegexp, "|"+streams.FilledStream)
+	recorded := f.output.ofReplicas(labels.MatchNotRegexp, "|"+streams.FilledStream+"|"+streams.RevisionPrefix+".*")
 	text := fmt.Sprintf("count(last_over_time(%s[%dms]))", recorded.selector, b.Step)
 	result, err := b.Query(ctx, eval.Query{Group: f.group.Key, Text: text, Start: b.First, End: b.Last(), Step: b.Step, EveryReplica: true})
 	if counts, _ := result.(promql.Matrix); len(counts) > 0 {

@@ -13,25 +13,6 @@ import (
 	"harborline.example/tidemark/internal/rules/eval"
 )
 
-func TestKnownASenderThatLagsWithNoOutageLeavesADip(t *testing.T) {
-	scenario(t, steadyRules, func(t *testing.T, g *gateway) {
-		g.send("errors", 1, -time.Minute, time.Minute)
-		time.Sleep(75 * time.Second)
-		g.send("errors", 1, -15*time.Second, time.Hour)
-		time.Sleep(time.Minute)
-		knownbug.Open(t, "a dip from a sender's own lag", g.dip())
-	})
-}
-
-func TestKnownASenderWhoseGatewayIsSilentForOverAMinuteLeavesADip(t *testing.T) {
-	scenario(t, steadyRules, func(t *testing.T, g *gateway) {
-		g.sendThrough("b").pause(91 * time.Second)
-		g.send("errors", 1, -90*time.Second, time.Hour)
-		time.Sleep(time.Minute)
-		knownbug.Open(t, "a dip from a gateway's long silence", g.dip())
-	})
-}
-
 func TestKnownAPendingAlertFiresOnTheLastSampleBeforeALongSilence(t *testing.T) {
 	scenario(t, highForLong, func(t *testing.T, g *gateway) {
 		g.sendThrough("b").pause(91 * time.Second)
@@ -42,19 +23,6 @@ func TestKnownAPendingAlertFiresOnTheLastSampleBeforeALongSilence(t *testing.T) 
 			falsePage = errors.New("it has fired, though its condition never held for long enough")
 		}
 		knownbug.Open(t, "silent-gateway-fires-pending-alert", falsePage)
-	})
-}
-
-func TestKnownTheFirstSeriesOfASenderWithoutUpIsNotWaitedFor(t *testing.T) {
-	scenario(t, `{record: n, expr: max(load)}`, func(t *testing.T, g *gateway) {
-		g.holdUpErrors(time.Minute)
-		g.sendLoad("held", 2, -40*time.Second, time.Hour)
-		g.heal(time.Minute)
-		var missed error
-		if g.isLive("n offset 80s == 1") {
-			missed = errors.New("the recorded maximum lacks the new series")
-		}
-		knownbug.Open(t, "rules-ignore-series-born-in-outage", missed)
 	})
 }
 

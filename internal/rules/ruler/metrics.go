@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	evaluations, failures, missed, retries prometheus.Counter
+	repeated, revised                      prometheus.Counter
 	delay                                  prometheus.Histogram
 }
 
@@ -34,6 +35,8 @@ func (r *Ruler) newMetrics() metrics {
 		failures:    counter("tidemark_rule_evaluation_failures_total", "Evaluations that failed, and would fail again."),
 		missed:      counter("tidemark_rule_evaluations_missed_total", "Evaluations that were given up, because the rule is slower than its interval or was over a day behind."),
 		retries:     counter("tidemark_rule_evaluation_retries_total", "Attempts that were refused or timed out, and will be repeated."),
+		repeated:    counter("tidemark_rule_repair_evaluations_total", "Evaluations of recording rules that were repeated, because samples may have come late."),
+		revised:     counter("tidemark_rule_repaired_samples_total", "Recorded samples that such an evaluation has replaced, added or ended."),
 		delay: f.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_rule_evaluation_delay_seconds", Help: "From an evaluation's time until its samples and state were stored.",
 			Buckets: []float64{0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 15, 30, 60, 300},

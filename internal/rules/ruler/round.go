@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/repair"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
@@ -49,6 +50,10 @@ type round struct {
 	writeErr   error // of the first write that was refused. No other is tried, since each could wait as long.
 	probed     bool  // it has tried whether an outage is over
 	counts     counts
+
+	lookTimedOut bool                      // so the later stages make no look
+	texts        []map[uint64]*repair.Unit // set by earlierUnit
+	passes       []*repairPass             // to begin once the round counts
 }
 
 func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
@@ -77,8 +82,11 @@ func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
 // run returns false if the round is void, as finish decides.
 func (r *round) run(ctx context.Context) bool {
 	began := time.Now()
+	r.takeRepairs()
 	for _, stage := range r.group.Stages {
-		if !r.runStage(ctx, r.tasksOf(ctx, stage)) {
+		tasks := r.tasksOf(ctx, stage)
+		r.lookBeforeStage(ctx, stage, tasks)
+		if !r.runStage(ctx, tasks) {
 			return false
 		}
 	}
@@ -86,6 +94,7 @@ func (r *round) run(ctx context.Context) bool {
 		r.next.Timing = Timing{r.now, time.Since(began).Seconds()}
 	}
 	r.next.Removed = slices.DeleteFunc(r.next.Removed, func(s removedSeries) bool { return r.endSeries(ctx, s) })
+	r.passes = r.planRepairs()
 	return ctx.Err() == nil
 }
 
@@ -298,7 +307,7 @@ func (r *round) awaitsSuccessor(s removedSeries) bool {
 
 // pause returns how long to wait before the next round.
 func (r *round) pause() time.Duration {
-	pause := r.pauseOfRules()
+	pause := min(r.pauseOfRules(), r.pauseOfRepairs())
 	if at, ok := r.next.firstUntold(); ok {
 		pause = min(pause, max(time.UnixMilli(at+tellTime).Sub(r.Now()), retryPause))
 	}

@@ -33,6 +33,7 @@ import (
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/rules/notify"
+	"harborline.example/tidemark/internal/rules/repair"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
@@ -81,6 +82,7 @@ type Membership struct {
 type Config struct {
 	Self    string
 	Cluster Cluster
+	Repairs repair.Cluster
 	eval.Evaluator
 	Memory        int64 // the gateway's
 	Alertmanagers []*url.URL
@@ -98,6 +100,7 @@ type Ruler struct {
 	notifier      *notify.Notifier
 	metrics       metrics
 	backlog       *semaphore.Weighted
+	repairing     *semaphore.Weighted
 	alerts        *alertBudget
 	results       seriesBudget                     // those that are not written yet
 	lastResults   seriesBudget                     // as ruleMemory keeps them
@@ -135,7 +138,7 @@ type Ruler struct {
 // New returns a Ruler that is not running yet.
 func New(cfg Config) *Ruler {
 	r := &Ruler{
-		cfg: cfg, started: time.Now(), backlog: semaphore.NewWeighted(backlogPoints),
+		cfg: cfg, started: time.Now(), backlog: semaphore.NewWeighted(backlogPoints), repairing: semaphore.NewWeighted(concurrentRepairs),
 		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries, partBytes: maxPartBytes, stateBytes: maxStateBytes,
 		compileNow: make(chan struct{}, 1), compiling: make(chan struct{}, 1),
 		logs:    rate.NewLimiter(1, 20),

@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/repair"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -74,6 +75,8 @@ type RuleState struct {
 
 	Metric string `json:"metric,omitempty"` // of a recording rule
 	savedSeries
+	// Repair is that of the repair.Unit whose first rule this is. It needs level.Grown.
+	Repair repair.State `json:"repair,omitzero"`
 
 	Alerts []alert.Alert `json:"alerts,omitempty"`
 	Replay *Replay       `json:"replay,omitempty"`

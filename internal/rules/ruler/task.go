@@ -223,6 +223,8 @@ func (r *round) settle(t *task) {
 	r.keepSeries(t.memory, t.series)
 	state := t.result.State
 	state.Text = t.state.Text
+	r.barConflict(t)
+	state.Repair = r.next.Rules[t.Rule.ID].Repair
 	state.Error = cmp.Or(state.Error, errorText(t.rejected))
 	state.Alerts = slices.Clone(state.Alerts) // A saved State shares the result.
 	resolved := slices.Clone(t.result.Resolved)

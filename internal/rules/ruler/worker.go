@@ -48,6 +48,7 @@ type worker struct {
 	memory      map[uint64]*ruleMemory
 	keptBytes   int64 // charged to Ruler.lastResults
 	editions    editions
+	repairs     repairs
 	// followsRestart says that the group's last owner was this gateway's previous process.
 	followsRestart bool
 
@@ -125,6 +126,7 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) retire() {
+	w.repairs.reset()
 	w.alerts.settle(w.account, &State{})
 	w.lastResults.release(w.keptBytes)
 	w.mu.Lock()
@@ -146,6 +148,7 @@ func (w *worker) followSaved() bool {
 		w.hasNoParts = false
 		w.undisturbed = 0
 		w.memory = map[uint64]*ruleMemory{}
+		w.repairs.reset()
 	}
 	return true
 }
@@ -196,6 +199,7 @@ func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 	if r.next.noteTold(r.now) {
 		r.changed = true
 	}
+	w.startRepairs(ctx, r.group, r.passes)
 	if !r.changed && !w.unsaved {
 		return r.pause()
 	}

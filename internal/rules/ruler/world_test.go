@@ -51,6 +51,7 @@ type world struct {
 	queries   []eval.Query
 	gateways  map[string]*gateway
 	level     level.Level
+	changeLog
 	faults
 }
 
@@ -100,7 +101,7 @@ func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway
 	g := &gateway{world: w}
 	keeper := &clock.Keeper{Guess: func() time.Time { return time.Now().Add(clockError) }, Ask: g.askClocks}
 	g.ruler = New(Config{
-		Self: id, Cluster: g, Memory: cmp.Or(w.memory, 8<<30), Evaluator: eval.Evaluator{Query: g.query, ExternalURL: &url.URL{}, ExternalLabels: w.externalLabels, MaxResultBytes: ResultsShare(w.memory)},
+		Self: id, Cluster: g, Repairs: g, Memory: cmp.Or(w.memory, 8<<30), Evaluator: eval.Evaluator{Query: g.query, ExternalURL: &url.URL{}, ExternalLabels: w.externalLabels, MaxResultBytes: ResultsShare(w.memory)},
 		Alertmanagers: []*url.URL{{Scheme: "http", Host: "alertmanager.invalid"}}, Client: &http.Client{Transport: g},
 		Clock: keeper, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -204,7 +205,8 @@ func (w *world) store(all ...promql.Series) (rejected []int, err error) {
 			at, found := slices.BinarySearchFunc(stored, p, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
 			if !found {
 				stored = slices.Insert(stored, at, p)
-			} else if math.Float64bits(stored[at].F) != math.Float64bits(p.F) {
+				w.noteWrite(s.Metric, p.T)
+			} else if math.Float64bits(stored[at].F) != math.Float64bits(p.F) && w.revisions[sampleKey{key, p.T}] == 0 {
 				rejected = append(rejected, i)
 				err = fault.Invalid("%s: %w", key, eval.ErrConflict)
 			}
@@ -327,15 +329,23 @@ func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value,
 		if f.slow == q.Text && !pulse.Sleep(ctx, time.Duration(grid.N)*40*time.Second) {
 			return ctx.Err()
 		}
-		result, err = g.evaluate(q.Text, grid)
+		result, err = g.evaluateVisible(q, grid)
 		return err
 	})
 	return result, err
 }
 
 func (w *world) evaluate(text string, grid leaf.Grid) (parser.Value, error) {
+	return w.evaluateVisible(eval.Query{Text: text}, grid)
+}
+
+func (w *world) evaluateVisible(q eval.Query, grid leaf.Grid) (parser.Value, error) {
+	text := q.Text
 	var all []promql.Series
 	w.locked(func() { all = slices.Collect(maps.Values(w.series)) })
+	for i := 0; i < len(all) && q.Visible != nil; i++ {
+		all[i] = q.Visible.Of(all[i])
+	}
 	all = slices.DeleteFunc(all, func(s promql.Series) bool { // only for speed
 		return !strings.Contains(text, "{") && !strings.Contains(text, s.Metric.Get("__name__"))
 	})

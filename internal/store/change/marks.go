@@ -16,6 +16,9 @@ import (
 const (
 	// maxMarks keeps an answer's error within about a third of its age, which is the margin that result caches allow.
 	maxMarks = 32
+	// maxSharedMarks keeps it within a twentieth. A rule that runs 15 s behind asks once a minute, and repeats its last
+	// evaluation if the answer is some 10 s early.
+	maxSharedMarks = 256
 	// grain is how far apart two times must be, in milliseconds, to get a mark each.
 	grain = 1000
 	// horizon is the age, in milliseconds, past which marks are the first to be joined.
@@ -33,7 +36,9 @@ type mark struct {
 }
 
 // Add notes that the entry at index wrote nothing older than t.
-func (m *Marks) Add(index uint64, t int64) {
+func (m *Marks) Add(index uint64, t int64) { m.add(index, t, maxMarks) }
+
+func (m *Marks) add(index uint64, t int64, most int) {
 	list := *m
 	for len(list) > 0 && list[len(list)-1].t >= t {
 		list = list[:len(list)-1]
@@ -42,7 +47,7 @@ func (m *Marks) Add(index uint64, t int64) {
 		list[n-1].index, *m = index, list
 		return
 	}
-	if len(list) >= maxMarks {
+	if len(list) >= most {
 		i := list.cheapestJoin(t)
 		list[i].index = list[i+1].index
 		list = slices.Delete(list, i+1, i+2)

@@ -126,7 +126,7 @@ func (w *Writes) Move(t int64) { w.oldestMoved = min(w.oldestMoved, t) }
 func (w *Writes) End() {
 	oldest := w.oldestTimely
 	if oldest != math.MaxInt64 {
-		w.shared.Add(w.index, oldest)
+		w.shared.add(w.index, oldest, maxSharedMarks)
 	}
 	for _, i := range w.lateMetrics {
 		m := &w.metrics[i]

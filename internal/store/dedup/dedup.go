@@ -9,7 +9,8 @@
 //   - A sample yields to a stream that has missed no scrape there, or beside which it would count a scrape twice or
 //     make a counter fall (yield.go, order.go). A gap that the stream's jitter explains is no missed scrape (pace.go).
 //
-// The stale markers that Tidemark guesses have streams of their own, and are added last (guess.go). So are a backfill's results (filled.go).
+// The stale markers that Tidemark guesses have streams of their own, and are added last (guess.go). So are a backfill's results (filled.go)
+// and a repair's (revised.go).
 //
 // Where a label changes, the caller then moves the markers of the old series and the new, so that one shows at a time (kin.go).
 //
@@ -123,6 +124,7 @@ func (c *Chooser) ChooseFrom(family [][]Stream, zeroFails bool, from int64) [][]
 		}
 		c.runs[i] = s.insertDelayed(c.appendRuns(c.runs[i][:0], s), from)
 		c.runs[i] = s.insertFilled(c.runs[i], family[i], from)
+		c.runs[i] = insertRevised(c.runs[i], family[i], from)
 		c.runs[i] = insertGuesses(c.runs[i], family[i], from)
 	}
 	return c.runs

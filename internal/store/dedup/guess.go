@@ -22,13 +22,19 @@ const (
 	Refuted
 	// Filled is the results of a backfill. Each is shown unless a sender has a value at its time, or has missed no sample there.
 	Filled
+	// Revised is the results of a repair of rules. Each takes the place of the sample at its time, unless a replica has sent that.
+	// A series has one such stream for each revision, and the worst rank is the latest.
+	Revised
 )
 
 // IsGuess reports whether only the times of the role's samples count.
-func (r Role) IsGuess() bool { return r != Sent && r != Filled }
+func (r Role) IsGuess() bool { return r == Ended || r == Renamed || r == Refuted }
 
-// Name returns the replica's name that a stream with the role has.
+// Name returns the replica's name that a stream with the role has. For Revised it is the first revision's.
 func (r Role) Name() string {
+	if r == Revised {
+		return batch.RevisionStream(1)
+	}
 	return [...]string{"", batch.EndedStream, batch.RenamedStream, batch.RefutedStream, batch.FilledStream}[r]
 }
 
@@ -38,6 +44,9 @@ func RoleOf(name string) Role {
 		if name == r.Name() {
 			return r
 		}
+	}
+	if batch.RevisionOf(name) > 0 {
+		return Revised
 	}
 	return Sent
 }

@@ -60,6 +60,8 @@ type stream struct {
 	slot    uint32 // or NoSlot
 	// mayHaveEnded is false if the last sample is known to be no stale marker.
 	mayHaveEnded bool
+	// isResult says that a backfill or a repair of rules writes it, so the lead may not hide its samples.
+	isResult bool
 }
 
 // histogramState joins the buckets of a classic histogram, which are chosen together. Those without replicas have no part in that.
@@ -259,7 +261,8 @@ func (st *State) addStream(live Live, slot uint32) bool {
 		return st.names.compare(s.replica, r)
 	})
 	if !known {
-		c.streams = slices.Insert(c.streams, rank, stream{replica: replica})
+		role := dedup.RoleOf(st.Name(replica))
+		c.streams = slices.Insert(c.streams, rank, stream{replica: replica, isResult: role == dedup.Filled || role == dedup.Revised})
 	}
 	c.streams[rank].slot = slot
 	c.streams[rank].mayHaveEnded = true
@@ -365,7 +368,7 @@ func (ch *Chooser) Note(c *Choice, slot uint32, t int64, v float64, appended boo
 		ch.noteKinSample(c, own, t, v, appended, gap, oldest)
 	}
 	covered := c.hiddenFrom <= t && ahead <= c.patience()
-	if isRoutine && covered && rank > c.rank(c.lead) && own.replica != ch.filled {
+	if isRoutine && covered && rank > c.rank(c.lead) && !own.isResult {
 		return false
 	}
 	replica := turn.Unnamed

@@ -24,11 +24,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
-	"harborline.example/tidemark/internal/store/turn"
 )
 
 // Series is a live series or stream, at one instant.
@@ -103,9 +101,8 @@ type Shard interface {
 type Chooser struct {
 	*State
 	shard  Shard
-	shared sync.Locker  // the shard's lock, for reading
-	floor  *int64       // the shard's. Each sample needs it, so it is no method of Shard
-	filled turn.Replica // of batch.FilledStream
+	shared sync.Locker // the shard's lock, for reading
+	floor  *int64      // the shard's. Each sample needs it, so it is no method of Shard
 
 	revision    uint64 // changes whenever turns may
 	turnChanges turnChanges
@@ -120,7 +117,7 @@ type Chooser struct {
 
 // NewChooser takes a shard's state, its lock for reading, and the place of its floor, which the Chooser only reads.
 func NewChooser(st *State, shard Shard, shared sync.Locker, floor *int64) Chooser {
-	return Chooser{State: st, shard: shard, shared: shared, floor: floor, filled: ReplicaOf(batch.FilledStream)}
+	return Chooser{State: st, shard: shard, shared: shared, floor: floor}
 }
 
 func (ch *Chooser) reading(look func()) {

@@ -15,8 +15,12 @@ import (
 // fault.KindInvalid the valid samples are stored, and rejected has the index of the series of each other one.
 // That error wraps ErrConflict only if every request's does.
 func (w *Writer) WriteSeries(ctx context.Context, all []promql.Series) (rejected []int, invalid error) {
+	return w.WriteSeriesSince(ctx, all, w.Arrived())
+}
+
+// WriteSeriesSince is WriteSeries for series that were computed by an earlier moment. It refuses those that have been deleted since.
+func (w *Writer) WriteSeriesSince(ctx context.Context, all []promql.Series, since Moment) (rejected []int, invalid error) {
 	const maxPieceBytes = 16 << 20
-	since := w.Arrived()
 	for from, to := 0, 0; from < len(all); from = to {
 		var size int64
 		for to < len(all) && size <= min(w.smallShare()/2, maxPieceBytes) {

@@ -148,6 +148,7 @@ func (s *Service) Register(srv *rpc.Server) {
 	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
 	srv.Accept(shardapi.NewsMethod, s.news)
 	srv.Handle(shardapi.RegistersMethod, s.registers)
+	srv.Handle(shardapi.ChangesMethod, s.changes)
 	srv.Handle(shardapi.ClockMethod, tellTime)
 }
 

@@ -27,7 +27,7 @@ type message interface {
 }
 
 func blanks() []message {
-	return []message{&Request{}, &Response{}, &SamplesRequest{}, &SamplesResponse{}, &LookupRequest{}, &LookupResponse{}, &NewsRequest{}, &News{}}
+	return []message{&Request{}, &Response{}, &SamplesRequest{}, &SamplesResponse{}, &LookupRequest{}, &LookupResponse{}, &NewsRequest{}, &News{}, &ChangesRequest{}, &ChangesResponse{}}
 }
 
 // examples are in the order of blanks.
@@ -63,6 +63,10 @@ func examples() []message {
 			Metadata: []Metadata{{Metric: "up", Metadata: metadata.Metadata{Type: "gauge", Unit: "u", Help: "h"}}}},
 		&NewsRequest{Shard: 3, Since: pos, Age: time.Second},
 		&News{Position: pos, Gap: true, Uptime: 5},
+		&ChangesRequest{Watches: []Watch{{Selectors: [][]*labels.Matcher{ms}, Until: -3, Shards: []Ask{{ID: 7, Since: pos}, {ID: 9}}}}},
+		&ChangesResponse{Shards: []ShardChanges{
+			{OK: true, Position: pos, Floor: 4, Deleting: true, Written: []SelectorRange{{0, 5, 6}}, Deleted: []SelectorRange{{1, math.MinInt64, 8}}}, {},
+		}},
 	}
 }
 

@@ -1,0 +1,142 @@
+package ruler
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+// repairedRules have series that late samples change, add and end. Some are chained, within a group and across two.
+const repairedRules = `groups:
+- name: first
+  interval: 10s
+  rules:
+  - {record: rates, expr: "sum by (pod) (rate(work[30s]))"}
+  - {record: slow, expr: rates < 1}
+  - {record: gone, expr: "absent_over_time(work{pod='0'}[20s])"}
+  - {record: busiest, expr: "topk(1, work)"}
+  - {record: twin, expr: "count_over_time(work{pod='1'}[20s]) > 2"}
+  - {record: twin, expr: "count_over_time(work{pod='2'}[20s]) < 4"}
+- name: second
+  interval: 15s
+  query_offset: 0s
+  rules:
+  - {record: all, expr: "sum(avg_over_time(rates[1m]))"}
+  - {record: earlier, expr: count(work offset 30s), labels: {kind: count}}
+  - {record: earlier, expr: "max_over_time(sum(work)[40s:20s])", labels: {kind: sum}}`
+
+// lagBehind is a sender that scrapes every 5 s for a while. It stalls now and then, and sends its backlog in pieces of any order.
+func (w *world) lagBehind(r *rand.Rand, pod int, length time.Duration) {
+	series := labels.FromStrings("__name__", "work", "pod", fmt.Sprint(pod))
+	var unsent []promql.FPoint
+	send := func(points []promql.FPoint) {
+		if _, err := w.store(promql.Series{Metric: series, Floats: points}); err != nil {
+			w.t.Error(err)
+		}
+	}
+	var stalledUntil time.Time
+	total := float64(pod) / 10
+	time.Sleep(time.Duration(r.Int64N(5000)) * time.Millisecond)
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(5 * time.Second) {
+		total += float64(r.IntN(12))
+		point := promql.FPoint{T: time.Now().UnixMilli(), F: total}
+		if r.IntN(15) == 0 {
+			point.F = math.Float64frombits(value.StaleNaN)
+		}
+		unsent = append(unsent, point)
+		if r.IntN(20) == 0 {
+			stalledUntil = time.Now().Add(time.Duration(r.Int64N(int64(3 * time.Minute))))
+		}
+		if time.Now().After(stalledUntil) {
+			from := r.IntN(len(unsent)) * r.IntN(2)
+			to := min(from+1+r.IntN(8), len(unsent))
+			send(unsent[from:to])
+			unsent = slices.Delete(unsent, from, to)
+		}
+	}
+	send(unsent)
+}
+
+func TestRecordedSamplesEndAsTheQueryGivesThem(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, []uint64{1, 2, 3, 4}, func(t *testing.T, r *rand.Rand) {
+		const length = 8 * time.Minute
+		ids := []string{"a", "b", "c"}[:1+r.IntN(3)]
+		w := newWorld(t, ids...)
+		w.gateways["a"].loadAsWritten(repairedRules)
+		var senders sync.WaitGroup
+		for pod := range 3 {
+			own := rand.New(rand.NewPCG(r.Uint64(), 0))
+			senders.Go(func() { w.lagBehind(own, pod, length) })
+		}
+		wait := func(most time.Duration) { time.Sleep(time.Duration(r.Int64N(int64(most)))) }
+		for end := time.Now().Add(length + time.Minute); time.Now().Before(end); {
+			wait(time.Minute)
+			cure := w.strike(r, ids[r.IntN(len(ids))])
+			wait(30 * time.Second)
+			cure()
+		}
+		senders.Wait()
+		time.Sleep(6 * time.Minute)
+
+		groups, err := w.gateways["a"].ruler.Status(t.Context(), "")
+		require.NoError(t, err)
+		for _, g := range groups {
+			w.requireTheQuerysAnswers(g.Group)
+		}
+		require.NotEmpty(t, w.revisions)
+	})
+}
+
+// requireTheQuerysAnswers compares what a group has recorded with Prometheus' engine. It asks for the recorded series as a
+// user would, so a missing stale marker shows too.
+func (w *world) requireTheQuerysAnswers(g *ruleset.Group) {
+	span := g.Grid.Span(g.Since, time.Now().Add(-time.Minute).UnixMilli(), math.MaxInt)
+	grid := leaf.Grid{Start: span.First - g.Offset, Step: span.Step, N: span.N}
+	answer := func(text string, more labels.Labels, into map[string][]promql.FPoint) map[string][]promql.FPoint {
+		result, err := w.evaluate(text, grid)
+		require.NoError(w.t, err)
+		for _, s := range result.(promql.Matrix) {
+			series := labels.NewBuilder(s.Metric).Del("__name__")
+			more.Range(func(l labels.Label) { series.Set(l.Name, l.Value) })
+			into[series.Labels().String()] = s.Floats
+		}
+		return into
+	}
+	wanted := map[string]map[string][]promql.FPoint{}
+	for _, rule := range g.Rules {
+		if wanted[rule.Name] == nil {
+			wanted[rule.Name] = map[string][]promql.FPoint{}
+		}
+		answer(rule.Query, rule.Labels, wanted[rule.Name])
+	}
+	for metric, want := range wanted {
+		got := answer(metric, labels.EmptyLabels(), map[string][]promql.FPoint{})
+		require.Equal(w.t, pointsAsText(want), pointsAsText(got), metric)
+	}
+}
+
+// pointsAsText leaves out the last digits, in which sums of another order differ.
+func pointsAsText(all map[string][]promql.FPoint) string {
+	var lines []string
+	for series, points := range all {
+		for _, p := range points {
+			lines = append(lines, fmt.Sprintf("%s %d %.9g", series, p.T, p.F+math.Pi*1e-11))
+		}
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,269 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/repair"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+const (
+	// concurrentRepairs is how many passes a gateway makes at a time.
+	concurrentRepairs = 4
+	// A pass has about passPoints samples, and at most passSteps times.
+	passPoints, passSteps = 100_000, 1440
+	// jobTime is how long a job goes on beginning passes before its worker takes their outcomes.
+	jobTime = 10 * time.Second
+	// passPause follows a pass that was refused. In milliseconds, as are the next.
+	passPause = 5000
+	// Each revision of a time is one more stream to store and to read. So while late samples keep coming, as in a long backlog,
+	// a time that has had freeRevisions waits for the next: firstBackOff, and then twice as long each time, up to maxBackOff.
+	freeRevisions, firstBackOff, maxBackOff = 3, 15_000, 30 * 60_000
+	// quietTime without late samples ends that wait.
+	quietTime = 20_000
+)
+
+// repairs is a worker's part in package repair. Passes run beside the rounds, so that no alert waits for one.
+type repairs struct {
+	units map[*ruleset.Group]map[uint64]*repair.Unit
+	rules map[uint64]*watching // by the ID of the rule that holds the state
+	job   *repairJob           // that is running, or whose outcomes have not been taken
+}
+
+// repairJob is some passes of one group, which are made one after the other.
+type repairJob struct {
+	passes []*repairPass
+	cancel func()
+	done   chan struct{}
+}
+
+type repairPass struct {
+	repair.Pass
+	id uint64
+
+	// The job sets these.
+	isMade  bool
+	outcome repair.Outcome
+	err     error
+}
+
+// reset forgets everything. Another owner may have found late samples that a running pass has missed, so its outcome cannot count.
+func (rs *repairs) reset() {
+	if rs.job != nil {
+		rs.job.cancel()
+		<-rs.job.done
+	}
+	*rs = repairs{units: map[*ruleset.Group]map[uint64]*repair.Unit{}, rules: map[uint64]*watching{}}
+}
+
+func (rs *repairs) watchingOf(id uint64) *watching {
+	if rs.rules[id] == nil {
+		rs.rules[id] = &watching{units: map[uint64]*repair.Unit{}}
+	}
+	return rs.rules[id]
+}
+
+// takeRepairs begins a round. It takes the outcomes of a job that has ended into the next State.
+func (r *round) takeRepairs() {
+	job := r.repairs.job
+	if job == nil {
+		return
+	}
+	select {
+	case <-job.done:
+	default:
+		return
+	}
+	r.repairs.job = nil
+	hasRevised := false
+	for _, p := range job.passes {
+		state, exists := r.next.Rules[p.id]
+		w := r.repairs.rules[p.id]
+		if !p.isMade || !exists || w == nil {
+			continue
+		}
+		if outcome, ok := r.outcomeOf(p, w); ok {
+			state.Repair = state.Repair.After(outcome, w.lateInPass)
+			r.next.Rules[p.id] = state
+			r.changed = true
+			hasRevised = hasRevised || outcome.Samples > 0
+		}
+	}
+	if hasRevised { // The rules that read the revisions follow at once.
+		for _, w := range r.repairs.rules {
+			w.nextLook = 0
+		}
+	}
+}
+
+// outcomeOf returns false if a pass must be made again.
+func (r *round) outcomeOf(p *repairPass, w *watching) (_ repair.Outcome, ok bool) {
+	if why := cmp.Or(p.err, p.outcome.Rejected); why != nil && !eval.Transient(why) && r.logs.Allow() {
+		r.cfg.Logger.Warn("a repair has failed", "namespace", r.key.Namespace.Name, "group", r.key.Name, "rule", p.Unit.Rules[0].Name, "err", why)
+	}
+	switch {
+	case p.err == nil:
+		w.maxSteps = min(2*w.maxSteps, passSteps)
+		if extra := p.outcome.Revision - freeRevisions; extra >= 0 {
+			w.backOffTo = r.now + min(int64(firstBackOff)<<min(extra, 16), maxBackOff)
+		}
+		return p.outcome, true
+	case eval.Transient(p.err):
+		w.notBefore = r.now + passPause
+		if eval.TimedOut(p.err) {
+			w.maxSteps = max(p.Steps()/2, 1)
+		}
+	case p.Steps() > 1: // It may be too large.
+		w.maxSteps = p.Steps() / 2
+	default:
+		return p.Skip(), true
+	}
+	return repair.Outcome{}, false
+}
+
+// planRepairs ends a round. It returns the passes that can be made now, and takes the times that need none out of the next State.
+func (r *round) planRepairs() (passes []*repairPass) {
+	isInUse := map[*ruleset.Group]bool{}
+	holders := map[uint64]bool{}
+	for _, rule := range r.group.Rules {
+		u := r.unitHeldBy(rule)
+		isInUse[rule.Group] = true
+		holders[rule.ID] = u != nil
+		if u == nil || r.repairs.job != nil {
+			continue
+		}
+		if p := r.planPass(u, r.repairs.watchingOf(rule.ID)); p != nil {
+			passes = append(passes, p)
+		}
+	}
+	maps.DeleteFunc(r.repairs.units, func(g *ruleset.Group, _ map[uint64]*repair.Unit) bool { return !isInUse[g] })
+	maps.DeleteFunc(r.repairs.rules, func(id uint64, _ *watching) bool { return !holders[id] })
+	// The oldest come first, so that a job which runs out of time leaves no rule out for good.
+	slices.SortStableFunc(passes, func(a, b *repairPass) int { return cmp.Compare(a.Times.From, b.Times.From) })
+	return passes
+}
+
+func (r *round) planPass(current *repair.Unit, w *watching) *repairPass {
+	id := current.Rules[0].ID
+	if r.now < w.readyAt() {
+		return nil
+	}
+	for state := r.next.Rules[id]; !state.Repair.Due.IsEmpty(); {
+		times, text, ok := state.Repair.Next()
+		if !ok {
+			times = state.Repair.Due
+		} else if u := r.earlierUnit(id, text); u != nil && !r.readsItself(u, w) {
+			return r.newPass(current, u, times, w)
+		}
+		state.Repair = state.Repair.After(repair.Outcome{Until: times.To}, repair.Stretch{})
+		r.next.Rules[id] = state
+		r.changed = true
+	}
+	return nil
+}
+
+func (w *watching) readyAt() int64 {
+	if w.isQuiet {
+		return w.notBefore
+	}
+	return max(w.notBefore, w.backOffTo)
+}
+
+func (r *round) readsItself(u *repair.Unit, w *watching) bool {
+	if w.loopsIn != r.rules || w.loopsUnit != u {
+		w.loopsIn = r.rules
+		w.loopsUnit = u
+		w.loops = u.ReadsItself(r.index())
+	}
+	return w.loops
+}
+
+// newPass returns nil if no result of those times is stored yet. u is the current unit as it was then.
+func (r *round) newPass(current, u *repair.Unit, times repair.Stretch, w *watching) *repairPass {
+	stored, _ := r.progressOf(current)
+	times.To = min(times.To, stored)
+	if times.IsEmpty() {
+		return nil
+	}
+	p := &repairPass{id: current.Rules[0].ID}
+	p.Pass = repair.Pass{Cluster: r.cfg.Repairs, Evaluator: r.cfg.Evaluator, Unit: u, Times: times, Tenant: r.index()}
+	p.Cursor = r.next.Rules[p.id].Repair.Cursor
+	p.Latest.Series = eval.SeriesSet{}
+	series := 0
+	for _, rule := range current.Rules {
+		last := task{state: r.next.Rules[rule.ID], memory: cmp.Or(r.memory[rule.ID], &ruleMemory{})}
+		maps.Copy(p.Latest.Series, last.lastSeries())
+		p.Latest.At = max(p.Latest.At, last.state.SampledAt)
+		p.Latest.Unlisted = p.Latest.Unlisted || (last.state.Unlisted > 0 && len(last.memory.series) == 0)
+		series += last.state.count()
+	}
+	p.MaxSteps = min(max(passPoints/max(series, 1), 1), cmp.Or(w.maxSteps, passSteps))
+	w.lateInPass = repair.Stretch{}
+	return p
+}
+
+// startRepairs begins a job, which wakes the worker when it ends.
+func (w *worker) startRepairs(ctx context.Context, g *ruleset.Group, passes []*repairPass) {
+	if len(passes) == 0 {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	job := &repairJob{passes: passes, cancel: cancel, done: make(chan struct{})}
+	w.repairs.job = job
+	go func() {
+		defer pulse.Wake(w.wake)
+		defer close(job.done)
+		defer cancel()
+		began := time.Now()
+		for _, p := range passes {
+			if w.repairing.Acquire(ctx, 1) != nil {
+				return
+			}
+			w.makePass(ctx, g, p)
+			w.repairing.Release(1)
+			if time.Since(began) > jobTime {
+				return
+			}
+		}
+	}()
+}
+
+func (r *Ruler) makePass(ctx context.Context, g *ruleset.Group, p *repairPass) {
+	var charged int64
+	defer func() { r.results.release(charged) }()
+	p.Afford = func(bytes int64) error {
+		if !r.results.take(bytes) {
+			return errNoRoomForResult
+		}
+		charged += bytes
+		return nil
+	}
+	p.Owns = func() bool { return r.awaitOwnership(ctx, g) }
+	panicked := r.contain(func() { p.outcome, p.err = p.Run(ctx) })
+	p.err = cmp.Or(panicked, p.err)
+	p.isMade = true
+	r.metrics.repeated.Add(float64(p.outcome.Steps))
+	r.metrics.revised.Add(float64(p.outcome.Samples))
+}
+
+// pauseOfRepairs returns how long the worker may sleep before a look or a pass is due.
+func (r *round) pauseOfRepairs() time.Duration {
+	next := int64(math.MaxInt64)
+	for id, w := range r.repairs.rules {
+		next = min(next, w.nextLook)
+		if !r.next.Rules[id].Repair.Due.IsEmpty() && w.readyAt() > r.now {
+			next = min(next, w.readyAt())
+		}
+	}
+	if next == math.MaxInt64 {
+		return math.MaxInt64
+	}
+	return max(time.UnixMilli(next).Sub(r.Now()), retryPause)
+}

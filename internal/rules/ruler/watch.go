@@ -1,0 +1,185 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/repair"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+const (
+	// lookTimeout is how long an evaluation waits for its look. After one that fails, the next covers more.
+	lookTimeout = time.Second
+	// lookEvery is how often a rule with a longer interval looks for late samples, in milliseconds.
+	lookEvery = 60_000
+)
+
+// watching is what a worker knows of the repair.Unit that one rule holds the state of.
+type watching struct {
+	units      map[uint64]*repair.Unit // by the text of each era; nil if that is no longer kept
+	nextLook   int64
+	lastLate   int64 // the time of the last look that found late samples
+	isQuiet    bool  // a look has found none, quietTime after that
+	notBefore  int64 // for the next pass
+	backOffTo  int64 // likewise, unless isQuiet
+	maxSteps   int   // of the next pass, if one has been too large
+	lateInPass repair.Stretch
+
+	loops     bool // as repair.Unit.ReadsItself says, of loopsIn and loopsUnit
+	loopsIn   *catalog
+	loopsUnit *repair.Unit
+}
+
+// unitHeldBy returns the unit whose state a rule holds, or nil.
+func (r *round) unitHeldBy(rule *ruleset.Rule) *repair.Unit {
+	if u := r.unitOf(rule); u != nil && u.Rules[0].ID == rule.ID {
+		return u
+	}
+	return nil
+}
+
+// unitOf returns nil for a rule that gets no repairs.
+func (r *round) unitOf(rule *ruleset.Rule) *repair.Unit {
+	if rule.Alerting || r.rules.level < level.Grown {
+		return nil
+	}
+	units := r.repairs.units[rule.Group]
+	if units == nil {
+		units = repair.Units(rule.Group)
+		r.repairs.units[rule.Group] = units
+	}
+	return units[rule.ID]
+}
+
+// earlierUnit returns the unit of a rule as it was in an era, or nil.
+func (r *round) earlierUnit(id, text uint64) *repair.Unit {
+	w := r.repairs.rules[id]
+	u, isKnown := w.units[text]
+	if isKnown {
+		return u
+	}
+	if r.texts == nil {
+		for _, g := range r.textsOf(r.rules) {
+			r.texts = append(r.texts, repair.Units(g))
+		}
+	}
+	for _, units := range r.texts {
+		if found := units[id]; found != nil && found.Text() == text {
+			u = found
+		}
+	}
+	w.units[text] = u
+	return u
+}
+
+// textsOf returns the texts that the worker's group has had within repair.Reach.
+func (w *worker) textsOf(c *catalog) []*ruleset.Group { return []*ruleset.Group{c.groupOrEmpty(w.key)} }
+
+// lookBeforeStage asks the shards what they have got since the last look of each rule that is about to run, and notes the times
+// that have missed it. Each stage looks for itself, so that the results of the earlier stages pass for no late samples.
+func (r *round) lookBeforeStage(ctx context.Context, stage []*ruleset.Rule, tasks []*task) {
+	isRunning := make(map[*ruleset.Rule]bool, len(tasks))
+	for _, t := range tasks {
+		isRunning[t.Rule] = !t.decided
+	}
+	var (
+		units   []*repair.Unit
+		looks   []repair.Look
+		watches []repair.Watch
+	)
+	for _, rule := range stage {
+		u := r.unitHeldBy(rule)
+		if u == nil {
+			continue
+		}
+		w := r.repairs.watchingOf(rule.ID)
+		isEdited := w.units[u.Text()] == nil
+		if !isRunning[rule] && !isEdited && r.now < w.nextLook {
+			continue
+		}
+		w.nextLook = r.now + lookEvery
+		look := r.beginLook(u, w)
+		units = append(units, u)
+		looks = append(looks, look)
+		watches = append(watches, look.Watch)
+	}
+	if len(watches) == 0 || r.lookTimedOut {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	for i, changes := range r.cfg.Repairs.Look(ctx, r.key.Namespace.Tenant, watches) {
+		if changes.Err == nil {
+			r.noteChanges(units[i], looks[i], changes)
+		}
+	}
+	r.lookTimedOut = ctx.Err() != nil
+}
+
+func (r *round) beginLook(u *repair.Unit, w *watching) repair.Look {
+	id := u.Rules[0].ID
+	_, evaluated := r.progressOf(u)
+	state := r.next.Rules[id]
+	state.Repair = state.Repair.Evaluating(u, evaluated)
+	r.next.Rules[id] = state
+	w.units[u.Text()] = u
+	maps.DeleteFunc(w.units, func(text uint64, _ *repair.Unit) bool {
+		return !slices.ContainsFunc(state.Repair.Eras, func(e repair.Era) bool { return e.Text == text })
+	})
+	return state.Repair.Look(evaluated, func(text uint64) *repair.Unit { return r.earlierUnit(id, text) })
+}
+
+// progressOf returns the sample times up to which all of a unit's rules have stored their results, and some rule has evaluated.
+func (r *round) progressOf(u *repair.Unit) (stored, evaluated int64) {
+	offset := u.Rules[0].Group.Offset
+	stored = r.next.Rules[u.Rules[0].ID].Done
+	evaluated = stored
+	for _, rule := range u.Rules {
+		state, ok := r.next.Rules[rule.ID]
+		if !ok { // It has yet to leave an earlier text.
+			continue
+		}
+		stored = min(stored, state.Done)
+		evaluated = max(evaluated, state.Done)
+		if state.Decided != nil {
+			evaluated = max(evaluated, state.Decided.State.Done)
+		}
+	}
+	return stored - offset, evaluated - offset
+}
+
+func (r *round) noteChanges(u *repair.Unit, look repair.Look, changes repair.Changes) {
+	id := u.Rules[0].ID
+	_, evaluated := r.progressOf(u)
+	state := r.next.Rules[id]
+	next, late, isNews := state.Repair.Noting(look, changes, evaluated)
+	state.Repair = next
+	r.next.Rules[id] = state
+	r.changed = r.changed || isNews
+
+	w := r.repairs.rules[id]
+	w.lateInPass = w.lateInPass.With(late)
+	if !late.IsEmpty() {
+		w.lastLate = r.now
+	}
+	w.isQuiet = r.now-w.lastLate >= quietTime
+}
+
+// barConflict keeps a repair from replacing the sample that another writer has stored at one of a task's times.
+func (r *round) barConflict(t *task) {
+	u := r.unitOf(t.Rule)
+	if u == nil || !errors.Is(t.rejected, eval.ErrConflict) {
+		return
+	}
+	if state, ok := r.next.Rules[u.Rules[0].ID]; ok {
+		offset := t.Rule.Group.Offset
+		state.Repair = state.Repair.Bar(repair.Stretch{From: t.Span.At(-1) + 1 - offset, To: t.Span.Last() - offset})
+		r.next.Rules[u.Rules[0].ID] = state
+	}
+}

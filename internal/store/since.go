@@ -1,0 +1,101 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// The repair of recording rules asks what has happened to a selector's series since a position. A cache needs only to know that
+// it is out of date. A repair must tell the two causes apart, since it follows a write, and never a deletion.
+
+// WrittenSince returns a time no later than any sample up to until that the selector's series have got after a position,
+// or math.MaxInt64 if they have got none.
+func (sh *Shard) WrittenSince(ms []*labels.Matcher, since cluster.Position, until int64) int64 {
+	metric, isNamed := segment.MetricOf(ms)
+	oldest, _ := sh.Oldest(metric, since)
+	if oldest <= until && !isNamed {
+		oldest = sh.oldestOfAllowed(ms, since)
+	}
+	if oldest <= until && isNamed {
+		if late, others := sh.Late(nil, metric, ms, since); len(late) == 0 {
+			oldest = max(oldest, others)
+		}
+	}
+	if oldest > until {
+		return math.MaxInt64
+	}
+	return oldest
+}
+
+// oldestOfAllowed is Oldest for the metrics whose names a selector allows.
+func (sh *Shard) oldestOfAllowed(ms []*labels.Matcher, since cluster.Position) int64 {
+	var oldest int64
+	byName := map[string]int64{}
+	sh.reading(func() {
+		oldest = sh.live.writes.Oldest(0, false, since.Index) // of the metrics that have left memory
+		for name, i := range sh.live.byName {
+			if t := sh.live.writes.Oldest(i, true, since.Index); t < oldest {
+				byName[name] = t
+			}
+		}
+	})
+	for name, t := range byName { // A regular expression may be slow, so it runs outside the lock.
+		if t < oldest && cluster.AllowsMetric(ms, name) {
+			oldest = t
+		}
+	}
+	return oldest
+}
+
+// DeletedSince returns the ranges from which samples of a selector may have been removed after a position. If the log does not
+// have that position, as after an accepted loss, that is all times.
+func (sh *Shard) DeletedSince(ms []*labels.Matcher, since cluster.Position) (ranges []segment.Range) {
+	var all shardfile.Deletions
+	isHeld := since == cluster.Position{}
+	sh.reading(func() {
+		all = sh.deletions
+		isHeld = isHeld || sh.history.Holds(since)
+	})
+	if !isHeld {
+		return []segment.Range{{MinT: math.MinInt64, MaxT: math.MaxInt64}}
+	}
+	for _, d := range slices.Backward(all) {
+		if d.Index <= since.Index {
+			break
+		}
+		if !d.Unseen && sh.recent.Load().mayHaveSelected(d.Index, ms) {
+			ranges = append(ranges, d.Range)
+		}
+	}
+	return ranges
+}
+
+// mayHaveSelected reports whether the deletion at an index may have had series in common with a selector. r may be nil.
+func (r *recent) mayHaveSelected(index uint64, ms []*labels.Matcher) bool {
+	if r == nil {
+		return true
+	}
+	at := r.fence
+	for _, d := range slices.Backward(r.deletions) {
+		if at == index {
+			return d.mayConcern(tenant.OfSelector(ms)) && d.mayOverlap(&batch.Deletion{Selectors: [][]*labels.Matcher{ms}})
+		}
+		at = d.before
+	}
+	return true
+}
+
+// ExpectsDeletion reports whether a deletion has been prepared here and not applied yet. Another replica may have applied it.
+func (sh *Shard) ExpectsDeletion() bool {
+	until := sh.deletionDue.Load()
+	return until != nil && time.Now().Before(*until)
+}

@@ -1,0 +1,62 @@
+package store_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/storetest"
+)
+
+func TestARuleHearsOfLateSamplesButNotOfTimelyOnes(t *testing.T) {
+	const hour, none = 3600_000, int64(math.MaxInt64)
+	sh := storetest.New(t)
+	own, other := labels.FromStrings("__name__", "m", "team", "a"), labels.FromStrings("__name__", "m", "team", "b")
+	var since cluster.Position
+	var evaluated int64
+	for now := int64(hour); now < 3*hour; now += 1000 {
+		sh.Append(own, now-9000, 1)
+		sh.Append(other, now, 1)
+		if now%60_000 == 0 {
+			require.Equal(t, none, sh.WrittenSince(matchersOf(t, "m"), since, evaluated), "at %d", now)
+			since = sh.Position()
+			evaluated = now - 15_000
+		}
+	}
+	sh.Append(other, 2*hour+1, 1)
+	sh.Entry(deleteAll(0, hour))
+	sh.Entry(deleteAll(0, hour))
+	for selector, want := range map[string]int64{`m`: 2*hour + 1, `{team="b"}`: 2*hour + 1, `n`: none, `{__name__=~"n|o"}`: none} {
+		require.Equal(t, want, sh.WrittenSince(matchersOf(t, selector), since, evaluated), selector)
+	}
+
+	since = sh.Position()
+	sh.Append(other, 2*hour+5001, 1)
+	require.Equal(t, none, sh.WrittenSince(matchersOf(t, `m{team="a"}`), since, evaluated))
+	require.EqualValues(t, 2*hour+5001, sh.WrittenSince(matchersOf(t, `m{team="b"}`), since, evaluated))
+	sh.Reopen()
+	require.LessOrEqual(t, sh.WrittenSince(matchersOf(t, `m{team="b"}`), since, evaluated), int64(2*hour+5001))
+}
+
+func TestARuleHearsOfEachDeletionThatMayConcernIt(t *testing.T) {
+	sh := storetest.New(t)
+	sh.AppendAll(labels.FromStrings("__name__", "m", "team", "a"), []int64{10, 20, 30}, []float64{1, 1, 1})
+	since := sh.Position()
+	d := batch.Deletion{Selectors: [][]*labels.Matcher{matchersOf(t, `m{team="a"}`)}, MinT: 15, MaxT: 25}
+	sh.Entry(batch.Stamp{}.Append(nil, d.Append(nil)))
+	deleted := []segment.Range{{MinT: 15, MaxT: 25}}
+	require.Equal(t, deleted, sh.DeletedSince(matchersOf(t, `m{team=~"a|b"}`), since))
+	require.Empty(t, sh.DeletedSince(matchersOf(t, `m{team="b"}`), since))
+	require.Empty(t, sh.DeletedSince(matchersOf(t, `n`), since))
+	require.Empty(t, sh.DeletedSince(matchersOf(t, `m`), sh.Position()))
+
+	sh.Reopen()
+	require.Equal(t, deleted, sh.DeletedSince(matchersOf(t, `m`), since))
+	lost := cluster.Position{Epoch: since.Epoch, Index: since.Index + 100}
+	require.Equal(t, []segment.Range{{MinT: math.MinInt64, MaxT: math.MaxInt64}}, sh.DeletedSince(matchersOf(t, `m`), lost))
+}
