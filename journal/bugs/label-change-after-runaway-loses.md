@@ -19,3 +19,5 @@ No fix for these has been tried.
 
 - A change in those five minutes that misses one of the conditions, as in the very scrape that ends the runaway. `TestKnownALabelChangeJustAfterARunawayLosesSamples`.
 - A change at a series' second scrape. One sample shows no interval, so the series is never due. `TestKnownASeriesWithOneSampleIsNeverDue`.
+
+**Later.** [Headroom](../quota-headroom.md) replaced this mechanism, and ended what was still open here.

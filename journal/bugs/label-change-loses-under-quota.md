@@ -59,3 +59,5 @@ Models that tested the fix found them.
 
 Until its next scrape was due, a target that has gone holds its room against the growth of one that stays. A relabelled target is taken for one that stays if other series with its `job` and `instance`, such as a rule's, are due just then.
 The table's third rule mends that, but lets every runaway in. `TestKnownATargetThatHasJustGoneLeavesNoRoomForAnothersGrowth`.
+
+**Later.** [Headroom](../quota-headroom.md) replaced this mechanism, and ended what was still open here.

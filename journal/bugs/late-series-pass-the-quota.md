@@ -18,3 +18,5 @@ Exactly that excess of such series then loses its place, and must ask for room a
 **Open.** Probations are in the home's memory. If it restarts, changes or does not answer, its series keep their places. The tenant then stays over its quota, up to three times: `TestKnownAGatewaysRestartLetsLateSeriesStayPastTheQuota`.
 
 **Tests.** `TestLateSeriesThatGoOnAreHeldToTheQuota`, `TestOnlyTheExcessOfLateSeriesLosesItsPlace`, `TestAProbationEndsIfNoExcessIsProved`, `TestABacklogThatHadAmpleRoomIsJudgedWhenItCatchesUp`.
+
+**Later.** [Headroom](../quota-headroom.md) replaced this mechanism, and ended what was still open here.

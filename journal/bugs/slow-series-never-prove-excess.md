@@ -7,3 +7,5 @@
 No fix was tried. It would allow a tenth more there, and read that much further back. No sample is lost.
 
 **Test.** `TestKnownASeriesWithGapsOfJustOverFiveMinutesIsNeverProved`.
+
+**Later.** [Headroom](../quota-headroom.md) replaced this mechanism, and ended what was still open here.
