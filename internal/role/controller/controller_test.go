@@ -185,7 +185,7 @@ func TestNodeMayRestartAtAnotherAddress(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	p := f.members[0]
 	f.kill(p)
-	p.addr = "127.0.0.1:0"
+	p.addr = f.newAddress()
 	f.start(p)
 	f.awaitMap("the new address", func(m *cluster.Map) bool { return m.Members[p.id].Address == p.addr })
 	f.awaitPlan(1)

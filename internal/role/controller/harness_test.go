@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	benchfleet "harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/fence"
 	"harborline.example/tidemark/internal/cluster/member"
@@ -117,21 +118,27 @@ func (f *fleet) must(err error) {
 }
 
 func (f *fleet) newProcess(id cluster.ID, role cluster.Role) *process {
-	p := &process{id: id, role: role, addr: "127.0.0.1:0", dir: filepath.Join(f.t.TempDir(), "data")}
+	p := &process{id: id, role: role, addr: f.newAddress(), dir: filepath.Join(f.t.TempDir(), "data")}
 	p.hooks.Capacity = func() cluster.Capacity { return cluster.Capacity{} }
 	f.listen(p)
 	f.t.Cleanup(func() { f.kill(p) })
 	return p
 }
 
-// listen waits for the process's port, which another test's outgoing connection may hold for a moment.
+// newAddress reserves a port until the test ends. With port 0, another test's member could take that of a killed one.
+func (f *fleet) newAddress() string {
+	ports := new(benchfleet.Ports)
+	f.t.Cleanup(ports.Release)
+	address, err := ports.Next(1)
+	f.must(err)
+	return address
+}
+
 func (f *fleet) listen(p *process) {
-	f.until("the port of "+string(p.id), func() bool {
-		var err error
-		p.server, err = rpc.Listen(p.addr, f.security)
-		return err == nil
-	})
-	p.addr, p.pool = p.server.Addr(), rpc.NewPool(f.security)
+	var err error
+	p.server, err = rpc.Listen(p.addr, f.security)
+	f.must(err)
+	p.pool = rpc.NewPool(f.security)
 }
 
 func (f *fleet) add(id cluster.ID, role cluster.Role) *process {
