@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/read/corpus"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // without returns the queries for which done is false, asking a few at a time.
@@ -52,6 +53,7 @@ func writeMatching(c *rig.Cluster, r *rand.Rand, start, end int64, queries ...ri
 // TestCorpusIsServedFromSummaries repeats every public query until the planner has given it summaries. The answers
 // of both paths must be Prometheus'.
 func TestCorpusIsServedFromSummaries(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
 	end, r := rig.Now(scrape), rand.New(rand.NewPCG(1, 0))

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // acceptLoss gives the command until every shard goes on.
@@ -127,6 +128,7 @@ func loseDeletion(t *testing.T, beforeTheLoss ...func(*rig.Cluster)) (*rig.Clust
 }
 
 func TestAnAcceptedLossBringsNoDeletedSampleBack(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	c, both := loseDeletion(t)
 	require.NoError(t, c.Gateways[1].Start())
@@ -174,6 +176,7 @@ func TestADeletionOutlastsGatewaysThatAreReplacedInTurn(t *testing.T) {
 }
 
 func TestKnownALossUndoesADeletionThatNoGatewayRemembers(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	c, both := loseDeletion(t)
 	emptyFirstGateway(c)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // emptyNodes calls meanwhile while no node runs.
@@ -91,6 +92,7 @@ func TestALostShardCanGiveUpItsDamagedManifest(t *testing.T) {
 }
 
 func TestALossBeforeTheFirstSaveInANewBucketGoesOnFromTheFormer(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	for _, first := range []string{"former", "next"} {
 		t.Run("founded with "+first, func(t *testing.T) {

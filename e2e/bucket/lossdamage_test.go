@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // loseWithDamage empties all nodes, damages some objects, and accepts the loss until the shards go on.
@@ -38,6 +39,7 @@ func loseWithDamage(t *testing.T, c *rig.Cluster, objects func() []string) {
 }
 
 func TestALostShardGoesOnThoughAllOfItsBackupIsDamaged(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	b := newFolder(t)
 	c := rig.Start(t, rig.Options{Flags: saving(b.url())})

@@ -14,9 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestACrashJustAfterATakeoverLeavesTheBackupWhole(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	g := startGate(t)
 	settle := g.trackRequests(t)

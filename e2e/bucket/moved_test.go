@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // loseAfterUnsavedMove widens m while the bucket is down, and accepts what lose does to each node's folder.
@@ -76,6 +77,7 @@ func TestAMovedMetricThatOnlyTheBucketHasComesBackWithoutWhatWasDeleted(t *testi
 }
 
 func TestALossDoesNotUndoAMetricThatWasSavedBeforeTwoMoves(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	end := rig.Now(minute)
 	c, b := loseAfterUnsavedMove(t, end, 2, func(dir string, _ placement.Layout) { require.NoError(t, os.RemoveAll(dir)) })

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 const day = 24 * rig.Hour
@@ -173,6 +174,7 @@ func offloading(url, localRetention string) map[string][]string {
 }
 
 func TestRestoreOfRemoteFiles(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	url := newFolder(t).url()
 	c := rig.Start(t, rig.Options{Shards: 4, Spread: 2, Flags: offloading(url, "2d")})
@@ -206,6 +208,7 @@ func TestRestoreOfRemoteFiles(t *testing.T) {
 
 // Files leave within seconds, and garbage is collected soon after. Each round also resends a past minute, and fills in another.
 func TestRemoteFilesStayExactWhileNodesFailUnderLoad(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{Nodes: 4, Shards: 4, Spread: 4, Flags: offloading(newFolder(t).url(), "1h")})
 	start := rig.Now(hour) - 300*day

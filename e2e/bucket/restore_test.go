@@ -15,9 +15,11 @@ import (
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bucket/object/objecttest"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestAClusterOfAnotherSizeIsRestoredFromS3(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	s3 := objecttest.StartS3(t, rig.Ports())
 	first, second := s3.URL("first"), s3.URL("second")

@@ -131,6 +131,7 @@ func TestSeriesWithOneReplacedScrapeFollowTheirStream(t *testing.T) {
 }
 
 func TestAnIntactSeriesHidesNoReplacedOneFromARestore(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	own, other := rig.Start(t, rig.Options{Shards: 1, Spread: 1}), rig.Start(t, rig.Options{Shards: 1, Spread: 1})
 	end, saved := rig.Now(minute), filepath.Join(t.TempDir(), "backup")

@@ -66,6 +66,7 @@ func checkMetadata(c rig.Client, others ...string) {
 }
 
 func TestBackupUnderLoadWithMembersKilledRestoresIntoAnotherLayout(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	// The second gateway has so little memory that a shard takes many pages.
 	from := rig.Start(t, rig.Options{Gateways: 2, Shards: 4, Spread: 4, Flags: map[string][]string{"gateway-2": {"--memory", "32MiB"}}})

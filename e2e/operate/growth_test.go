@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // A grownRequest has one dimension of some size.
@@ -131,6 +132,7 @@ func dimensionsByRoute() []routeDimensions {
 }
 
 func TestTenTimesTheRequestAllocatesAboutTenTimesAsMuchOnEveryRoute(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{Nodes: 1, Gateways: 1, Flags: map[string][]string{"gateway": {"--log-level", "debug"}}})
 	allocated := func() float64 {

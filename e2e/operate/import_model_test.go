@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // The model of an import draws series at random, loads their blocks with the program, and checks that
@@ -212,6 +213,7 @@ func TestImportModelOnePrometheusLosesNothing(t *testing.T) {
 }
 
 func TestImportModelTwoReplicasGiveEachScrapeOnce(t *testing.T) {
+	suite.Large(t)
 	eachWorld(t, func(t *testing.T, w world) {
 		for _, name := range []string{"folders", "blocks", "written", "unnamed"} {
 			targets, until := make([]target, modelSeries), int64(math.MaxInt64)

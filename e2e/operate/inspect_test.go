@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/inspect/cardinality"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func manySeries(n int, format string, start, end, step int64) (all []promql.Series) {
@@ -48,7 +49,10 @@ func TestEachSeriesIsCountedOnceWhileNodesFail(t *testing.T) {
 
 func TestAQueryIsFoundAndStoppedFromAnotherGateway(t *testing.T) { stopAQuery(t, false) }
 
-func TestStoppingAQueryStopsTheWarmingOfItsSummary(t *testing.T) { stopAQuery(t, true) }
+func TestStoppingAQueryStopsTheWarmingOfItsSummary(t *testing.T) {
+	suite.Large(t)
+	stopAQuery(t, true)
+}
 
 func stopAQuery(t *testing.T, planned bool) {
 	rig.Parallel(t)

@@ -13,9 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestANoisySenderAtTheSeriesLimitHarmsNoOneElse(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	const limit = 128 << 20 / 1500
 	c := rig.Start(t, rig.Options{Flags: map[string][]string{"node": {"--memory", "128MiB"}}})

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -50,6 +51,7 @@ func TestEveryDamagedFileIsNamed(t *testing.T) {
 // At the series limit, a request that has more series than there is room for can never succeed: sending it again keeps
 // those that are stored from retiring. The proxy stands for such a node.
 func TestARestoreGetsThroughLessRoomThanOneRequestNeeds(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	const series, capacity = 2000, 40
 	c, dir := backupOfShortSeries(t, series)

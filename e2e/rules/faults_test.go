@@ -62,6 +62,7 @@ func (p *pager) await(alert string, statuses ...string) {
 const chainedGroup = `
   - name: g%[1]d
     interval: 1s
+    query_offset: 0s
     rules:
       - {record: a%[1]d, expr: "time() * max(level) ^ 0"}
       - {record: b%[1]d, expr: a%[1]d}

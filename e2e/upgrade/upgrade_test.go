@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var previous = flag.String("previous", "", "upgrade from this program to the checkout, and not from the checkout to a made-up next release")
@@ -27,6 +28,7 @@ func TestMain(m *testing.M) { rig.Main(m) }
 func TestALoadedClusterRollsForwardAndBackAndFinalizes(t *testing.T) {
 	older, newer := *previous, rig.Program()
 	if older == "" {
+		suite.Large(t) // It compiles most of the program again.
 		older, newer = rig.Program(), buildNextRelease(t)
 	}
 	l := startLoad(rig.Start(t, rig.Options{

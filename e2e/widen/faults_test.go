@@ -80,7 +80,7 @@ func TestAMoveSurvivesAFaultAtEveryStep(t *testing.T) {
 	for _, group := range []struct {
 		moments   []string
 		isDecided bool
-		isSwitch  bool // the small suite tries only these
+		isSwitch  bool // the default suite tries only these, with a kill
 	}{
 		{moments: []string{"sending-begin", "sending-load", "warming", "sending-freeze"}},
 		{moments: []string{"committed-plan", "committed-begin", "committed-load", "committed-freeze"}},
@@ -89,7 +89,7 @@ func TestAMoveSurvivesAFaultAtEveryStep(t *testing.T) {
 	} {
 		for _, fault := range []string{"kill", "pause"} {
 			t.Run(fault+" from "+group.moments[0], func(t *testing.T) {
-				if !group.isSwitch {
+				if !group.isSwitch || fault == "pause" {
 					suite.Large(t)
 				}
 				rig.Parallel(t)

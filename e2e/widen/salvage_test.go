@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // ofJob returns series that each have their own instance, with an hour of samples.
@@ -78,6 +79,7 @@ func TestAnAcceptedLossKeepsHistoryFromBeforeTwoMoves(t *testing.T) {
 
 // The nodes come back with a series limit that the old copy alone takes over nine tenths of.
 func TestASalvageThatCannotGoOnWaitsForTheOperator(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	for _, givesUp := range []bool{false, true} {
 		t.Run(fmt.Sprint("gives up: ", givesUp), func(t *testing.T) {

@@ -18,6 +18,7 @@ var everyStep = flag.Bool("every-step", false, "lose disks at every step of a mo
 
 // The node that has reached a step is paused when a fault begins.
 func TestTwinsStayAlikeThoughDisksAreLostInAMove(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	moments := []string{"committed-last-load", "committed-release"}
 	if *everyStep {
@@ -44,9 +45,6 @@ func TestTwinsStayAlikeThoughDisksAreLostInAMove(t *testing.T) {
 		"all are killed": func(c *rig.Cluster, _ *fleet.Process) { c.Restart(c.All()...) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name != "an empty disk" {
-				suite.Large(t)
-			}
 			rig.Parallel(t)
 			b := startWithBreakpoints(t, rig.Options{Nodes: 4, Gateways: 2, Shards: 8, Spread: 2})
 			tw, _ := startTwins(b.Cluster, newSenders(*twinSeed), true)

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/suite"
 )
 
 const ms = time.Millisecond
@@ -164,6 +165,7 @@ func (l *load) between(from, to time.Duration) (t tally) {
 }
 
 func TestAFloodCostsOnlyTheFlood(t *testing.T) {
+	suite.Large(t)
 	for name, flood := range map[string]*load{
 		"twice the load":      {perSecond: 170, cost: 10 * ms, texts: 2000, shapes: 300, query: Query{Dashboard: "new"}},
 		"wide queries":        {perSecond: 35, cost: 200 * ms},

@@ -28,6 +28,7 @@ type tieredShard struct {
 
 // Primaries change, replicas follow the bucket late or never, crash and copy each other, and the log has late samples and deletions.
 func TestRemoteFilesMatchTheModel(t *testing.T) {
+	suite.Large(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		s := &tieredShard{t: t, w: newWorkload(seed), m: newModel(), bucket: new(storetest.Bucket)}
 		for range 3 {

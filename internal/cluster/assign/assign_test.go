@@ -34,6 +34,7 @@ func TestFirstAssignmentIsBalancedAndStaysPut(t *testing.T) {
 }
 
 func TestGrowAndShrinkUnderSkewedLoad(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	w := newWorld(t, 2, released, 3, 0)
 	w.fill()
@@ -53,6 +54,7 @@ func TestGrowAndShrinkUnderSkewedLoad(t *testing.T) {
 
 // With no widening, the largest shard bounds the balance. Otherwise it must be as good as that of the released layout.
 func TestTheDefaultLayoutGrowsEvenlyWithNoWidening(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	w := newWorld(t, 2, placement.Default(), 3, 0)
 	w.fill()

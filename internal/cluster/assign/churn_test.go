@@ -9,6 +9,7 @@ import (
 
 	bench "harborline.example/tidemark/internal/bench/world"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // churned returns each shard's live series for each minute of the benchmark's fleet. A pod's series count until they retire.
@@ -65,6 +66,7 @@ func TestSteadyChurnMovesLittle(t *testing.T) {
 
 // After a backlog a fifth of each shard's series have ended, and they retire at its next sweep: within five minutes, each at its own moment.
 func TestSeriesThatRetireAfterABacklogMoveLittle(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	copies := func(smooth func(loads []int64, now time.Time)) int {
 		w := newWorld(t, 2, placement.Default(), 400, 100)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestTheNewsShardsOfALargeClusterShareNoNode(t *testing.T) {
@@ -30,6 +31,7 @@ func TestTheNewsShardsOfALargeClusterShareNoNode(t *testing.T) {
 }
 
 func TestTheNewsShardsStayApartWhenALargeClusterShrinks(t *testing.T) {
+	suite.Large(t)
 	for seed := range uint64(40) {
 		w := newWorld(t, seed, placement.Layout{Shards: 128, Spread: 24, Bundled: seed%2 == 0}, 12, int(seed/2%2*3))
 		w.fill()

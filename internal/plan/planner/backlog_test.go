@@ -83,6 +83,7 @@ func TestAFreezeEndsARoundsVersions(t *testing.T) {
 
 // The summaries would fit by their estimates, but cost nearly twice as much.
 func TestALargeRoundLeavesRoomForWrongEstimates(t *testing.T) {
+	suite.Large(t)
 	run(t, 8, func(w *world) {
 		const shapes = 4 * planner.MaxChanges
 		w.pass(time.Minute, every(5, func() { w.ask(sumOf("sample"), panel()) }))

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/suite"
 )
 
 const memberMemory = 64 << 20
@@ -30,6 +31,7 @@ func heapBytes() int64 {
 }
 
 func TestLongQueriesThatNeverRepeatFillNoTable(t *testing.T) {
+	suite.Large(t)
 	run(t, 0, func(w *world) {
 		w.limitMemory()
 		before, list, served := heapBytes(), strings.Repeat("x", 50<<10), false

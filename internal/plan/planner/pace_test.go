@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // A panel with a long step stands still for minutes and then jumps. Its leaves under `offset` or `@` must not be taken
@@ -75,6 +76,7 @@ func TestALiveQueryMissesThreeTimes(t *testing.T) {
 
 // A panel with a time shift looks verbatim until it first jumps.
 func TestATimeShiftedPanelMissesThreeTimes(t *testing.T) {
+	suite.Large(t)
 	for _, shift := range []time.Duration{5 * time.Minute, time.Hour, 24 * time.Hour, 7*24*time.Hour + 11*time.Minute} {
 		for _, step := range []time.Duration{15 * time.Second, time.Minute, 4 * time.Minute, 7 * time.Minute, 10 * time.Minute, time.Hour} {
 			for _, gap := range []int{13, 37, 140} {

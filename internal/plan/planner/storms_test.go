@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // Each panel is costly, so it gets its summary before anybody knows how often it comes.
 func TestASecondStormIsServedThoughTheFirstHasFilledTheBudget(t *testing.T) {
+	suite.Large(t)
 	run(t, 2, func(w *world) {
 		const shapes, rate = 5000, 3000
 		w.budget = (shapes + 3) * summaryBytes * 5 / 4

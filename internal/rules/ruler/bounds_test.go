@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestAStormKeepsToItsMemoryAndEveryRuleStillFires(t *testing.T) {
@@ -100,6 +101,7 @@ func TestAnAlertBudgetGetsBackWhatIsNoLongerHeld(t *testing.T) {
 }
 
 func TestMakingUpForAnOutageInWhichManySeriesBeganTakesSmallSteps(t *testing.T) {
+	suite.Large(t)
 	scenario(t, "", func(t *testing.T, g *gateway) {
 		const pods = 3000
 		g.load(`groups: [{name: g, interval: 1s, rules: [{record: n, expr: load}]}]`)

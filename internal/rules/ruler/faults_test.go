@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/suite"
 )
 
 const wavyGroup = `
@@ -62,6 +63,7 @@ func TestRandomFaultsLeaveWhatAnUndisturbedPrometheusWould(t *testing.T) {
 }
 
 func TestRandomFaultsLeaveTheSameIfStatesAreSavedInParts(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	forSeeds(t, []uint64{3}, func(t *testing.T, r *rand.Rand) {
 		w := newWorld(t)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestRulesWaitForSendersThatAnotherShardHoldsUp(t *testing.T) {
@@ -253,6 +255,7 @@ func TestARuleThatAnAlertReadsLeavesNoDipInALongOutage(t *testing.T) {
 }
 
 func TestARuleWaitsOutAnOutageOfHours(t *testing.T) {
+	suite.Large(t)
 	scenario(t, countOfBoth, func(t *testing.T, g *gateway) {
 		g.send("load", 1, 0, 3*time.Hour)
 		g.holdUpErrors(125 * time.Minute)

@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 // scrape stores a sample of a series every 20 s, between two distances from now.
@@ -152,6 +154,7 @@ func (g *gateway) requireNoWait(name string, length time.Duration) {
 }
 
 func TestOnlyItsReadersWaitForTheTakeoverOfAJobThatIsScrapedLessThanOnceAMinute(t *testing.T) {
+	suite.Large(t)
 	for _, interval := range []time.Duration{90 * time.Second, 2 * time.Minute, 4 * time.Minute} {
 		t.Run(interval.String(), func(t *testing.T) {
 			scenario(t, "", func(t *testing.T, g *gateway) {

@@ -229,7 +229,10 @@ func hoursAgo(hours int) int64 { return time.Now().Add(-time.Duration(hours) * t
 
 func TestMovesKeepWhatPairsSendMeanwhile(t *testing.T) { testMovesOfPairs(t, false) }
 
-func TestMetricsMoveOutOfRemoteFilesAndIntoThem(t *testing.T) { testMovesOfPairs(t, true) }
+func TestMetricsMoveOutOfRemoteFilesAndIntoThem(t *testing.T) {
+	suite.Large(t)
+	testMovesOfPairs(t, true)
+}
 
 func testMovesOfPairs(t *testing.T, offloads bool) {
 	for seed := range max(*seeds, suite.Size[uint64](2, 6)) {

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
@@ -78,6 +79,7 @@ func (c *control) edit(f func(*cluster.Map)) {
 
 // rig is a cluster of hosts in this process, over real sockets and files.
 type rig struct {
+	ports   fleet.Ports
 	tb      testing.TB
 	control *control
 	pool    *rpc.Pool
@@ -124,6 +126,7 @@ func newRig(tb testing.TB, nodes, shards int, tune func(*Config)) *rig {
 			r.kill(i)
 		}
 		r.pool.Close()
+		r.ports.Release()
 	})
 	for i := range r.nodes {
 		r.start(i)
@@ -135,7 +138,9 @@ func (r *rig) start(i int) {
 	n := r.nodes[i]
 	st, err := store.Open(filepath.Join(n.dir, "store"), store.Options{SyncDir: n.syncDir, MaxExemplarBytes: n.maxExemplarBytes})
 	require.NoError(r.tb, err)
-	server, err := rpc.Listen("127.0.0.1:0", nil)
+	address, err := r.ports.Next(1) // Peers call a killed node's port, which no other test's node may take.
+	require.NoError(r.tb, err)
+	server, err := rpc.Listen(address, nil)
 	require.NoError(r.tb, err)
 	cfg := Config{
 		ID: n.id, Dir: filepath.Join(n.dir, "wal"), Store: st, Control: r.control, Server: server, Pool: rpc.NewPool(nil),

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // moveBefore moves m_total, unknown to the gateways, just before the first entry that has a claim to some act.
@@ -68,6 +69,7 @@ func TestTheEndOfAnOldVersionFollowsAMove(t *testing.T) {
 
 // A sender with no instance has series on several shards. A move merges those, in another order than they were born in.
 func TestTheLatestOfManyVersionsIsEndedAfterAMove(t *testing.T) {
+	suite.Large(t)
 	for versions := 40; versions < 48; versions++ {
 		r := newRig(t)
 		export := func(version int) {

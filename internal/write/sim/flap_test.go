@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // longestWait offers a write every 100 ms for a while, and returns the longest time without an acknowledgement, and the
@@ -42,6 +43,7 @@ func eachVictim(t *testing.T, name string, script func(s scene, victim *node)) {
 }
 
 func TestACrashLoopHoldsWritesBriefly(t *testing.T) {
+	suite.Large(t)
 	for _, life := range []time.Duration{20 * ms, 150 * ms, 600 * ms, 3 * time.Second} {
 		for _, replay := range []time.Duration{0, 200 * ms} {
 			eachVictim(t, fmt.Sprint("lives ", life, " and takes ", replay, " an entry"), func(s scene, victim *node) {

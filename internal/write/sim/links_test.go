@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -113,6 +114,7 @@ func TestRandomFaultsWithLongLinks(t *testing.T) {
 }
 
 func TestANodeWhoseRoundTripsAreLongIsLeftOut(t *testing.T) {
+	suite.Large(t)
 	for _, delay := range [][2]time.Duration{{2200 * ms, 2200 * ms}, {0, 4400 * ms}, {2900 * ms, 1500 * ms}, {800 * ms, 800 * ms}} {
 		for _, index := range []int{0, 2} {
 			t.Run(fmt.Sprint(delay, index), func(t *testing.T) {

@@ -83,6 +83,7 @@ func habits() (ranges, instants []habit) {
 // TestEveryFormGetsSummaries is promise 5, with the real demand table and planner: whatever its form, a query that is
 // repeated comes to be answered from summaries alone, and stays so.
 func TestEveryFormGetsSummaries(t *testing.T) {
+	suite.Large(t)
 	ranges, instants := habits()
 	for i, h := range slices.Concat(ranges, instants) {
 		t.Run(h.name, func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // A movingFleet's metrics move while its published map stays as it was, so gateways learn only from redirects.
@@ -109,6 +110,7 @@ func TestCachesAndSharedRoundsStayRightWhileMetricsMove(t *testing.T) {
 }
 
 func TestAQueryIsRightWhereverAMoveInterruptsIt(t *testing.T) {
+	suite.Large(t)
 	f := newMovingFleet(t, 1)
 	panels := append(movingPanels(), panel{query: `sum(predict_linear(requests_total[2m], scalar(count(errors_total))))`, span: 2 * minute, step: 15 * second})
 	for _, p := range panels {

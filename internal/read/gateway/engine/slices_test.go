@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // With 200 pods, each of these needs over a megabyte for an hour, and has a small answer.
@@ -22,6 +23,7 @@ const (
 )
 
 func TestRangesThatDoNotFitAreSliced(t *testing.T) {
+	suite.Large(t)
 	w := noisyWorld(t, 200)
 	for _, query := range []string{
 		giantJoin, giantMedian,

@@ -14,9 +14,11 @@ import (
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestALongSeriesOfFloatsIsChargedAsItIsRead(t *testing.T) {
+	suite.Large(t)
 	t.Run("in memory", func(t *testing.T) { readLongSeries(t, false) })
 	t.Run("in a file", func(t *testing.T) { readLongSeries(t, true) })
 }

@@ -10,9 +10,11 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestALookUpHoldsLittleOfALongSeries(t *testing.T) {
+	suite.Large(t)
 	const samples, start = 1 << 20, int64(1_700_000_000_000)
 	sh, lset := storetest.New(t), labels.FromStrings("__name__", "m")
 	for i := range int64(samples) {
