@@ -6,6 +6,6 @@
 
 **Fix, of the undo.** Every earlier rule that owes times stands in for its successor, changed or not.
 
-**Open.** No fix was tried for the interval. A round has one grid of times, and each edition would need its own.
+**Fix, of the interval.** [Each text now has its own times](../edits-have-times.md).
 
-**Tests.** `TestKnownAnEditOfTheIntervalDropsWhatIsOwed`, `TestAnEditThatIsUndoneWhileBehindHasItsOwnTimes`.
+**Tests.** `TestAnEditOfTheIntervalLeavesWhatIsOwedOnTheEarlierTimes`, `TestAnEditThatIsUndoneWhileBehindHasItsOwnTimes`.

@@ -18,4 +18,6 @@ A replay uses the edition of its times too, and readers in other groups wait for
 
 **Cost.** While it is kept, each save of the state has the group's text. A deleted alert can go on firing for 5 minutes in an outage.
 
-**Tests.** internal/rules/ruler/editions_test.go, and `TestKnownAnEditBetweenTwoOwnersRewritesWhatIsOwed`.
+**Since then,** [each edit has a time](../edits-have-times.md), which ends the case of no owner.
+
+**Tests.** internal/rules/ruler/editions_test.go.

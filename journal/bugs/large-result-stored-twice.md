@@ -16,7 +16,7 @@
 The wrong guess was that waiting takes memory for each sample. An alert's samples are all equal, so from level 2 they wait as runs, and none is written undecided.
 Letting the next owner keep what it finds stored lost on reasoning: it cannot tell a whole result from half of a write.
 
-**Open.** Alerts that flap make many runs, and a rule drops the oldest beyond 10,000, so those times lack their result. With shard 0 down they used to be written undecided.
-`TestKnownAlertsThatFlapWhileTheyCannotBeWrittenLoseSamples` shows it.
+**Alerts that flap** make many runs, and a rule dropped the oldest beyond 10,000. Now it stops collecting there, and keeps only its alerts as of that time. Once it can write, it evaluates the stretch again.
+Dropping the newest, and not the oldest, is what makes that possible: the state at the start of the stretch is at hand. `TestNoSampleOfFlappingAlertsIsLostWhileItWaits` has it, also across an edit.
 
 **Tests.** `TestATimeHasOneResultHoweverLargeItIs`, `TestAlertsThatAreSavedInPartsGoOnAndLeaveNoPart` and `TestRandomFaultsLeaveTheSameIfStatesAreSavedInParts`. internal/rules/ruler/unwritten_test.go has those of the runs.

@@ -28,11 +28,11 @@ func (e *Evaluator) sentSamples(ctx context.Context, g *ruleset.Group, index rul
 		if err != nil {
 			return nil, err
 		}
-		writers := index.Writers(name, s.Matchers)
+		recorders := index.Recorders(name, s.Matchers)
 		for _, sample := range latest {
 			series := labels.NewBuilder(sample.Metric).Set(model.MetricNameLabel, name).Labels()
 			sampledAt := int64(math.Round(sample.F * 1000))
-			if !slices.ContainsFunc(writers, func(r *ruleset.Rule) bool { return isSampleTime(r.Group, sampledAt) }) {
+			if !slices.ContainsFunc(recorders, func(g *ruleset.Group) bool { return isSampleTime(g, sampledAt) }) {
 				sent[series.Hash()] = sampledAt
 			}
 		}

@@ -76,6 +76,11 @@ func (s *State) alertBytes() map[uint64]int64 {
 				held[id] += a.Bytes()
 			}
 		}
+		for _, d := range rule.Dropped {
+			for _, a := range d.Alerts {
+				held[id] += a.Bytes()
+			}
+		}
 		if rule.Replay == nil {
 			continue
 		}

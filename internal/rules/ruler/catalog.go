@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
@@ -33,8 +34,9 @@ type catalog struct {
 	namespaces map[string]compiledNamespace // by register key
 	groups     map[ruleset.Key]*ruleset.Group
 	tenants    map[string]tenantRules
-	oldest     int64       // the least storedGroup.Added
-	level      level.Level // whose defaults the groups have
+	edited     map[string][]*editedGroup // by tenant
+	oldest     int64                     // the least storedGroup.Added
+	level      level.Level               // whose defaults the groups have
 }
 
 type compiledNamespace struct {
@@ -48,6 +50,8 @@ type tenantRules struct {
 	groups []*ruleset.Group // by namespace and name
 	index  ruleset.Index
 	alerts map[string][]*ruleset.Rule // by name
+	// replaced returns the replaced texts by the metrics that they recorded. It decodes them at its first call.
+	replaced func() map[string][]*ruleset.Group
 }
 
 // catalog returns the rules that have been compiled. It never waits, since a huge namespace can take many seconds.
@@ -107,8 +111,11 @@ func (r *Ruler) compile(old *catalog) *catalog {
 		}
 	}
 	for id, groups := range byTenant {
-		c.tenants[id] = newTenantRules(groups)
+		rules := newTenantRules(groups)
+		rules.replaced = sync.OnceValue(func() map[string][]*ruleset.Group { return r.recordersOf(id, c.level) })
+		c.tenants[id] = rules
 	}
+	c.edited = r.editedGroups(old, c)
 	return c
 }
 
@@ -129,6 +136,7 @@ func (r *Ruler) compileNamespace(reg register.Register, old *catalog) compiledNa
 		g := old.groups[ruleset.Key{Namespace: ns, Name: s.Name}]
 		if g == nil || g.Since != s.Since || !sameSpec(g.Spec, s.GroupSpec) {
 			g = r.compileGroup(ns, s.At(old.level), s.Since)
+			g.Added = s.Added
 		}
 		compiled.groups = append(compiled.groups, g)
 		compiled.oldest = min(cmp.Or(compiled.oldest, s.Added), s.Added)
@@ -222,8 +230,16 @@ func (r *Ruler) tryEdit(ctx context.Context, ns ruleset.Namespace, change func([
 	}
 	defer release()
 	now := r.Now()
+	next := editedAt(now.UnixMilli(), old, specs)
+	if err := r.storeReplaced(ctx, ns, old, next, now); err != nil {
+		return fmt.Errorf("storing the rules: %w", err)
+	}
+	var value []byte
+	if len(next) > 0 {
+		value = encode(next)
+	}
 	// An edit that changes nothing is written too, since what the mirror has read may not have committed.
-	_, err = r.mirror.Put(ctx, key, reg.Version, encodeGroups(old, specs, now.UnixMilli()), now)
+	_, err = r.mirror.Put(ctx, key, reg.Version, value, now)
 	if fault.KindOf(err) == fault.KindLimit {
 		return fault.Invalid("split the namespace: %v", err)
 	}
@@ -241,10 +257,8 @@ func specsOf(stored []storedGroup) []ruleset.GroupSpec {
 	return specs
 }
 
-func encodeGroups(old []storedGroup, specs []ruleset.GroupSpec, now int64) []byte {
-	if len(specs) == 0 {
-		return nil
-	}
+// editedAt returns a namespace after an edit. A group that has changed gets a new Since, which names its text.
+func editedAt(now int64, old []storedGroup, specs []ruleset.GroupSpec) []storedGroup {
 	byName := map[string]storedGroup{}
 	for _, g := range old {
 		byName[g.Name] = g
@@ -253,8 +267,12 @@ func encodeGroups(old []storedGroup, specs []ruleset.GroupSpec, now int64) []byt
 	for i, spec := range specs {
 		stored[i] = byName[spec.Name]
 		if !sameSpec(stored[i].GroupSpec, spec) {
-			stored[i] = storedGroup{GroupSpec: spec, Since: now, Added: cmp.Or(stored[i].Added, now)}
+			since := now
+			if lead := stored[i].Since - now; 0 <= lead && lead < clockSlack { // The last editor's clock was a little ahead.
+				since += lead + 1
+			}
+			stored[i] = storedGroup{GroupSpec: spec, Since: since, Added: cmp.Or(stored[i].Added, now)}
 		}
 	}
-	return encode(stored)
+	return stored
 }

@@ -3,229 +3,221 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/rules/alert"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
-	"harborline.example/tidemark/internal/rules/schedule"
 )
 
-// Edition is a group as it was before an edit. Each time is evaluated by the rules that the group had at that time. So an edition
-// is kept while some of its rules are behind, as after an outage, and those stand in for their successors.
+// Edition is a text of a group that an edit has replaced. It runs as a group of its own, on its own times in (Since, Until].
+// Each rule goes on to the next text once it has evaluated those times, so a rule that is held up delays no other rule's edit.
 type Edition struct {
 	Spec  ruleset.GroupSpec `json:"spec"`
-	Until int64             `json:"until"` // the time of the edit
+	Since int64             `json:"since,omitempty"`
+	Until int64             `json:"until"`
+	// Added is as in ruleset.Group. If the next text has another, the group was deleted in between. 0.5.0 saves none.
+	Added int64 `json:"added,omitempty"`
+}
 
+// edition is a compiled Edition.
+type edition struct {
+	Edition
 	group *ruleset.Group
 }
 
-// editions is what a worker knows of its group's edits.
+// editions is what a worker knows of its group's texts.
 type editions struct {
-	latest  *ruleset.Group
-	earlier []Edition // oldest first
+	latest *ruleset.Group // nil if the group is deleted
+	// seen has the texts that this worker or an earlier owner saw replaced. The register of replaced texts lacks them before
+	// level.Grown, or if they are too large.
+	seen []Edition
+	open []edition // those that the State still needs, oldest first
 
-	owing []*ruleset.Rule // of earlier editions
-	// mixed is latest with those rules. until has the last time of each of them there.
-	mixed *ruleset.Group
-	until map[*ruleset.Rule]int64
+	compiled map[int64]*ruleset.Group // by Since
+	level    level.Level              // whose defaults those have
 }
 
-// adopt takes the editions that another owner has saved.
-func (e *editions) adopt(key ruleset.Key, saved []Edition) {
-	e.earlier = slices.Clone(saved)
-	for i, edition := range saved {
-		e.earlier[i].group = ruleset.Compile(key.Namespace, edition.Spec, 0)
-	}
-}
-
-// ruleAt returns a rule as it was at some time, and until when it was so.
-func (e *editions) ruleAt(rule *ruleset.Rule, at int64) (_ *ruleset.Rule, until int64) {
-	for _, edition := range e.earlier {
-		i := slices.IndexFunc(edition.group.Rules, func(old *ruleset.Rule) bool { return old.ID == rule.ID })
-		if i >= 0 && at <= edition.Until {
-			old := *edition.group.Rules[i]
-			old.Group = rule.Group // for its times
-			return &old, edition.Until
-		}
-	}
-	return rule, math.MaxInt64
-}
-
-func (w *worker) editionsToSave() []Edition {
-	if len(w.editions.earlier) == 0 {
-		return nil
-	}
-	return slices.Clone(w.editions.earlier)
-}
-
-// groupToRun returns the worker's group, with the earlier rules that owe evaluations.
-func (w *worker) groupToRun(c *catalog) *ruleset.Group {
+// followEdits brings the worker's editions up to date with a catalog and with its State.
+func (w *worker) followEdits(c *catalog) {
 	e, g := &w.editions, c.groups[w.key]
-	if g != e.latest {
-		w.noteEdit(g)
-	}
-	if len(c.groups) == 0 { // Nobody notes outages any more.
-		e.earlier = nil
-	}
-	owing := w.findOwing()
-	if len(owing) == 0 {
-		e.mixed, e.until = nil, nil
-		return c.groupOrEmpty(w.key)
-	}
-	if e.mixed == nil || !slices.Equal(owing, e.owing) {
-		e.owing = owing
-		e.mix()
-	}
-	return e.mixed
-}
-
-// noteEdit takes nil for a group that has been deleted.
-func (w *worker) noteEdit(g *ruleset.Group) {
-	e := &w.editions
-	until := w.Now().Add(-syncEvery).UnixMilli()
-	if g != nil {
-		until = g.Since
-	}
-	if e.latest != nil {
-		e.earlier = append(e.earlier, Edition{e.latest.Spec, until, e.latest})
+	if old := e.latest; old != nil && (g == nil || g.Since != old.Since) {
+		until := max(w.Now().Add(-syncEvery).UnixMilli(), old.Since+1)
+		e.seen = append(e.seen, Edition{Spec: old.Spec, Since: old.Since, Added: old.Added, Until: until})
 	}
 	e.latest = g
-	e.mixed = nil
+	oldest := w.state.oldestNeeded(g)
+	e.open = nil
+	isCaughtUp := g != nil && oldest == g.Since
+	if !isCaughtUp && len(c.groups) > 0 { // With no groups at all, nobody notes outages, so no time can be final.
+		e.open = w.editionsAfter(c, oldest)
+	}
+	isClosed := func(since int64) bool {
+		return !slices.ContainsFunc(e.open, func(o edition) bool { return o.Since == since })
+	}
+	e.seen = slices.DeleteFunc(e.seen, func(seen Edition) bool { return isClosed(seen.Since) })
+	maps.DeleteFunc(e.compiled, func(since int64, _ *ruleset.Group) bool { return isClosed(since) })
 }
 
-// findOwing returns the earlier rules that have times left, and forgets the editions that are no longer needed.
-func (w *worker) findOwing() (owing []*ruleset.Rule) {
-	earlierTexts := map[ruleText]bool{}
-	taken := map[uint64]bool{} // states that an older edition's rule goes on with
-	firstNeeded := len(w.editions.earlier)
-	for i, edition := range w.editions.earlier {
-		ids := w.state.idsOf(edition.group, earlierTexts)
-		for _, rule := range edition.group.Rules {
-			earlierTexts[textOf(rule)] = true
-			id, ok := ids[rule]
-			state := w.state.Rules[id]
-			owes := ok && !taken[id] && w.owes(rule, state, edition.Until)
-			if owes {
-				taken[id] = true
-				owing = append(owing, rule)
+// oldestNeeded returns a time such that the State needs only the texts that were in force after it. latest may be nil.
+func (s *State) oldestNeeded(latest *ruleset.Group) int64 {
+	if s.Since == 0 && len(s.Rules) == 0 { // It has never run.
+		return cmp.Or(latest, &ruleset.Group{Added: math.MaxInt64}).Added
+	}
+	oldest := cmp.Or(s.Since, s.LastEvaluation) // 0.5.0 does not say which text it has run.
+	for _, behind := range s.Behind {
+		oldest = min(oldest, behind.Since)
+	}
+	for _, rule := range s.Rules {
+		if rule.Replay != nil {
+			oldest = min(oldest, rule.Replay.Done)
+		}
+		if len(rule.Dropped) > 0 {
+			oldest = min(oldest, rule.Dropped[0].Done)
+		}
+	}
+	return oldest
+}
+
+// editionsAfter returns the replaced texts that were in force after some time, oldest first.
+func (w *worker) editionsAfter(c *catalog, after int64) (found []edition) {
+	e := &w.editions
+	known := slices.Concat(w.replacedEditions(w.key), e.seen)
+	slices.SortStableFunc(known, func(a, b Edition) int { return cmp.Compare(a.Since, b.Since) })
+	known = slices.CompactFunc(known, func(a, b Edition) bool { return a.Since == b.Since })
+	if e.latest != nil {
+		known = slices.DeleteFunc(known, func(k Edition) bool { return k.Since == e.latest.Since })
+		known = append(known, Edition{Since: e.latest.Since, Added: e.latest.Added})
+	}
+	for i := range len(known) - 1 {
+		if known[i].Added == known[i+1].Added {
+			known[i].Until = known[i+1].Since
+		}
+	}
+	if e.latest != nil {
+		known = known[:len(known)-1]
+	}
+	for _, k := range known {
+		if k.isAfter(after) {
+			found = append(found, edition{k, w.compileEdition(c, k)})
+		}
+	}
+	return found
+}
+
+// isAfter looks at Since too, since Until is earlier than that if all clocks were ahead when the text was loaded.
+func (e Edition) isAfter(t int64) bool { return e.Until > t || e.Since >= t }
+
+func (w *worker) compileEdition(c *catalog, k Edition) *ruleset.Group {
+	e := &w.editions
+	if e.compiled == nil || e.level != c.level {
+		e.compiled = map[int64]*ruleset.Group{}
+		e.level = c.level
+	}
+	if e.compiled[k.Since] == nil {
+		e.compiled[k.Since] = w.compileGroup(w.key.Namespace, k.Spec.At(c.level), k.Since)
+	}
+	return e.compiled[k.Since]
+}
+
+// editionsToSave returns the texts that a State needs, and that the next owner would not find otherwise.
+func (w *worker) editionsToSave(s *State) (unstored []Edition) {
+	if len(w.editions.open) == 0 {
+		return nil
+	}
+	oldest, stored := s.oldestNeeded(w.editions.latest), w.replacedEditions(w.key)
+	for _, e := range w.editions.open {
+		if e.isAfter(oldest) && !slices.ContainsFunc(stored, func(k Edition) bool { return k.Since == e.Since }) {
+			unstored = append(unstored, e.Edition)
+		}
+	}
+	return unstored
+}
+
+// running returns the group with the rules that a State runs: each rule as the text that it has come to has it. The stages of
+// older texts come first, and each rule's Group is its own text.
+func (w *worker) running(c *catalog, s *State) *ruleset.Group {
+	latest := c.groupOrEmpty(w.key)
+	if len(s.Behind) == 0 {
+		return latest
+	}
+	mixed := *latest
+	mixed.Rules = nil
+	mixed.Stages = nil
+	add := func(g *ruleset.Group, since int64) {
+		for _, stage := range g.Stages {
+			stage = slices.DeleteFunc(slices.Clone(stage), func(r *ruleset.Rule) bool { return s.Behind[r.Identity].Since != since })
+			if len(stage) > 0 {
+				mixed.Rules = append(mixed.Rules, stage...)
+				mixed.Stages = append(mixed.Stages, stage)
 			}
-			if owes || (ok && state.Replay != nil && state.Replay.Done < edition.Until) {
-				firstNeeded = min(firstNeeded, i)
-			}
 		}
 	}
-	w.editions.earlier = w.editions.earlier[firstNeeded:]
-	return owing
+	for _, e := range w.editions.open {
+		add(e.group, e.Since)
+	}
+	add(latest, 0)
+	return &mixed
 }
 
-// idsOf finds the states of an edition's rules. Each has that rule's text, or still has an earlier one.
-func (s *State) idsOf(g *ruleset.Group, earlierTexts map[ruleText]bool) map[*ruleset.Rule]uint64 {
-	type form struct {
-		identity uint64
-		text     ruleText
-	}
-	byForm := map[form]uint64{}
-	ids := map[*ruleset.Rule]uint64{}
-	for _, rule := range g.Rules {
-		for id := rule.Identity; rule.ID == rule.Identity && s.has(id); id++ { // The edit may have moved its namesakes.
-			byForm[form{rule.Identity, s.Rules[id].Text}] = id
+// ruleAfter returns the form that an alerting rule had at its first time after done, for a second evaluation.
+// That form has the times in (after, until] of its Group's grid.
+func (e *editions) ruleAfter(rule *ruleset.Rule, done int64) (_ *ruleset.Rule, after, until int64) {
+	for _, old := range e.open {
+		i := slices.IndexFunc(old.group.Rules, func(r *ruleset.Rule) bool { return r.ID == rule.ID })
+		if old.Since >= rule.Group.Since || i < 0 {
+			continue
 		}
-		if id, ok := byForm[form{rule.Identity, textOf(rule)}]; ok {
-			ids[rule] = id
-		} else if earlierTexts[s.Rules[rule.ID].Text] {
-			ids[rule] = rule.ID
+		// A longer query_offset has postponed the rule's clock, and done with it.
+		shift := max(rule.Group.Offset-old.group.Offset, 0)
+		group := *old.group
+		group.Offset += shift
+		group.Grid.Phase += shift
+		if group.Grid.After(done) <= old.Until+shift {
+			form := *old.group.Rules[i]
+			form.Group = &group
+			return &form, done, old.Until + shift
 		}
+		done = max(done, old.Until+shift)
 	}
-	return ids
+	return rule, done, math.MaxInt64
 }
 
-// owes reports whether a rule must go on as it was before an edit. One that is stuck for no fault of the cluster need not, since
-// the edit may be its cure. Nor does an edit wait for long to end an alert.
-func (w *worker) owes(rule *ruleset.Rule, state RuleState, until int64) bool {
-	grid := cmp.Or(w.editions.latest, w.editions.earlier[len(w.editions.earlier)-1].group).Grid
-	now := w.Now().UnixMilli()
-	isFiring := slices.ContainsFunc(state.Alerts, func(a alert.Alert) bool { return a.State() == alert.Firing })
-	if isFiring && now-until > eval.AlertsWait {
-		return false
-	}
-	if max(rule.Group.Grid.After(state.Done), grid.After(state.Done)) > until {
-		owesReplay := state.Replay != nil && grid.After(state.Replay.Done) <= state.Done && now-until < schedule.MaxBuffered
-		return owesReplay && !w.editions.hasSuccessor(rule) // A successor would carry the Replay on.
-	}
-	uptime, _ := w.savedUptime()
-	return !state.Stalled || state.Held || len(uptime.Unsettled(state.Done-rule.Group.Offset, now, false)) > 0
+// hasEnded reports whether a rule has evaluated all times of its text. It may still owe what loose ends it has.
+func (s *State) hasEnded(rule *ruleset.Rule) bool {
+	behind, ok := s.Behind[rule.ID]
+	return ok && behind.grid().After(s.Rules[rule.ID].Done) > behind.Until
 }
 
-func (e *editions) hasSuccessor(rule *ruleset.Rule) bool {
-	return e.latest != nil && slices.ContainsFunc(e.latest.Rules, func(r *ruleset.Rule) bool { return r.Identity == rule.Identity })
+// hasLooseEnds reports whether an alerting rule has yet to write, or to evaluate again, times that it is done with.
+func (s RuleState) hasLooseEnds() bool {
+	return s.Replay != nil || s.Decided != nil || len(s.Unwritten)+len(s.Dropped) > 0
 }
 
-// hasEnded reports whether a rule is an earlier one that has evaluated all of its times. It may still owe a Replay.
-func (r *round) hasEnded(rule *ruleset.Rule) bool {
-	until, isEarlier := r.editions.until[rule]
-	return isEarlier && r.group.Grid.After(r.next.Rules[rule.ID].Done) > until
-}
-
-// replayTask returns a task with no times of its own, for a rule that has ended.
-func (r *round) replayTask(rule *ruleset.Rule, inputsUntil int64) *task {
+// looseEndsTask returns a task with no times of its own, for a rule that has ended.
+func (r *round) looseEndsTask(rule *ruleset.Rule, inputsUntil int64) *task {
 	state := r.next.Rules[rule.ID]
-	t := &task{Task: eval.Task{Rule: rule, Span: r.group.Grid.Span(state.Done, state.Done, 0)}, state: state, memory: r.memoryOf(rule), inputsUntil: inputsUntil}
+	t := &task{Task: eval.Task{Rule: rule, Span: rule.Group.Grid.Span(state.Done, state.Done, 0)}, state: state, memory: r.memoryOf(rule), inputsUntil: inputsUntil}
+	t.earlierSamples = r.earlierSamples()
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, rule.ID, bytes) }
 	return t
 }
 
-func (r *round) evaluateOnlyReplay(ctx context.Context, t *task) {
-	t.result.State = t.state
-	t.result.State.Stalled = false
+func (r *round) evaluateLooseEnds(ctx context.Context, t *task) {
+	state := &t.result.State
+	*state = t.state
+	state.Stalled = false
+	state.RefusedSince = 0
+	state.Bookmarks = nil // The rule will be gone before their samples come.
+	t.state.Bookmarks = nil
+	r.takeUnwritten(ctx, t)
 	r.replay(ctx, t)
-	if after := t.result.State.Replay; after != nil && after.Done == t.state.Replay.Done {
+	hasReplayed := t.state.Replay != nil && (state.Replay == nil || state.Replay.Done != t.state.Replay.Done)
+	hasRewritten := len(t.state.Dropped) > 0 && (len(state.Dropped) == 0 || state.Dropped[0].Done != t.state.Dropped[0].Done)
+	if !hasReplayed && !hasRewritten && t.output.Len() == 0 {
 		t.err = fault.Refused("waiting for the samples that %w", eval.ErrHeld)
 	}
-}
-
-func (e *editions) mix() {
-	last := e.earlier[len(e.earlier)-1]
-	base := e.latest
-	if base == nil {
-		empty := last.Spec
-		empty.Rules = nil
-		base = ruleset.Compile(last.group.Key.Namespace, empty, last.Until)
-	}
-	var origins map[*ruleset.Rule]*ruleset.Group
-	e.mixed, origins = base.WithEarlier(e.owing)
-	e.until = map[*ruleset.Rule]int64{}
-	for rule, origin := range origins {
-		i := slices.IndexFunc(e.earlier, func(edition Edition) bool { return edition.group == origin })
-		e.until[rule] = e.earlier[i].Until
-	}
-}
-
-// storedByPredecessors returns how far the earlier rules that record a rule's metric have come, in its group or in a deleted one.
-// The rule itself begins only at the edit, as after a group has been renamed.
-func (r *round) storedByPredecessors(rule *ruleset.Rule) int64 {
-	done := int64(math.MaxInt64)
-	if rule.Alerting {
-		return done
-	}
-	look := func(g *ruleset.Group) {
-		s := r.savedState(g.Key)
-		if len(s.Rules) <= len(g.Rules) || g.Key == r.key {
-			return
-		}
-		for _, state := range s.Rules {
-			if state.Metric == rule.Name {
-				done = min(done, state.Done)
-			}
-		}
-	}
-	look(rule.Group)
-	for _, g := range *r.deleted.Load() {
-		if g.Key.Namespace.Tenant == r.key.Namespace.Tenant {
-			look(g)
-		}
-	}
-	return done
 }

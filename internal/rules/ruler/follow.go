@@ -140,6 +140,7 @@ func (r *Ruler) savedState(key ruleset.Key) *decodedState {
 		}
 		if !ok { // After a loss, a gateway may yet write them back.
 			state.Parts = nil
+			state.upgrade(key)
 			return &decodedState{version: reg.Version, State: &state}
 		}
 		state = State{}
@@ -147,6 +148,7 @@ func (r *Ruler) savedState(key ruleset.Key) *decodedState {
 	}
 	switch {
 	case err == nil:
+		state.upgrade(key)
 		d.State = &state
 	case errors.Is(err, wire.ErrVersion):
 		r.cfg.Logger.Error("cannot evaluate a group of rules until this gateway is upgraded", "namespace", key.Namespace.Name, "group", key.Name, "err", err)

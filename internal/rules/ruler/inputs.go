@@ -50,7 +50,7 @@ type sharedList struct {
 }
 
 func (r *round) readinessOf(rule *ruleset.Rule, inputs []ruleset.Input, due int64) readiness {
-	limits := noInputLimits()
+	limits := r.limitsOfOwed(rule)
 	foreign := limits.allowed
 	for _, in := range inputs {
 		own := r.limitsOfInput(rule, in)
@@ -85,23 +85,17 @@ func (r *round) limitsOfInput(rule *ruleset.Rule, in ruleset.Input) inputLimits 
 	return byLength[len(in.Rules)]
 }
 
-// limitsOfSource lets an alerting rule go ahead of a recording rule that an outage has held up for eval.AlertsWait.
 func (r *round) limitsOfSource(rule, source *ruleset.Rule, kind ruleset.InputKind) inputLimits {
+	state, done, ok := r.progressOfInput(source, kind)
+	if !ok || (kind == ruleset.Reader && state.Stalled) { // A reader's view of one result is not worth a second stalled rule.
+		return noInputLimits()
+	}
+	return r.limitsOfState(rule, source, state, done, kind)
+}
+
+// limitsOfState lets an alerting rule go ahead of a recording rule that an outage has held up for eval.AlertsWait.
+func (r *round) limitsOfState(rule, source *ruleset.Rule, state RuleState, done int64, kind ruleset.InputKind) inputLimits {
 	limits := noInputLimits()
-	if r.hasEnded(source) {
-		return limits
-	}
-	state := r.stateOf(source)
-	done := state.stored(source)
-	if kind == ruleset.Reader {
-		if state.Stalled { // Its view of one result is not worth a second stalled rule.
-			return limits
-		}
-		done = state.Done
-	}
-	if kind == ruleset.Foreign {
-		done = min(done, r.storedByPredecessors(source))
-	}
 	limits.stored = kind.Allows(source, done, foreignSlack)
 	if rule.Alerting && r.isHeldUp(source, state) && (r.stateIsOut || r.now-done > eval.AlertsWait) {
 		return limits

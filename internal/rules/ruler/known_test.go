@@ -2,7 +2,6 @@ package ruler
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -26,65 +25,12 @@ func TestKnownAPendingAlertFiresOnTheLastSampleBeforeALongSilence(t *testing.T) 
 	})
 }
 
-func TestKnownAnEditBetweenTwoOwnersRewritesWhatIsOwed(t *testing.T) {
-	scenario(t, `{record: n, expr: vector(1)}`, func(t *testing.T, g *gateway) {
-		time.Sleep(time.Minute)
-		g.kill()
-		time.Sleep(time.Minute)
-		g.start("b", 0, nil).load(groupOf("g", `{record: n, expr: vector(2)}`))
-		time.Sleep(time.Minute)
-		var rewritten error
-		if g.isLive("n offset 80s == 2") {
-			rewritten = errors.New("a time before the edit has the new result")
-		}
-		knownbug.Open(t, "edit-rewrites-missed-evaluations", rewritten)
-	})
-}
-
 func TestKnownASmallGatewayHoldsFewerAlertsThanARuleMayHave(t *testing.T) {
 	var broken error
 	if !newAlertBudget(256<<20).reserve(alertAccount{}, 1, eval.MaxAlerts*alert.Alert{}.Bytes()) {
 		broken = errors.New("100,000 alerts do not fit")
 	}
 	knownbug.Open(t, "alert-storm-kills-gateways", broken)
-}
-
-func TestKnownAlertsThatFlapWhileTheyCannotBeWrittenLoseSamples(t *testing.T) {
-	for _, down := range []bool{false, true} {
-		t.Run(fmt.Sprint("registers down: ", down), func(t *testing.T) {
-			scenario(t, "", func(t *testing.T, g *gateway) {
-				g.load(`groups: [{name: g, interval: 1s, rules: [{alert: Flaps, expr: "last_over_time(many[70s]) and on () vector(time()) % 2 < 1"}]}]`)
-				time.Sleep(5 * time.Second)
-				g.sendMany(100)
-				g.inflict(faults{registersDown: down}, 90*time.Second)
-				g.heal(time.Minute)
-				var lost error
-				if !g.isLive(`sum(count_over_time(ALERTS{i!=""}[1h])) == 3500`) {
-					lost = errors.New("ALERTS lacks the oldest samples")
-				}
-				if down {
-					knownbug.Open(t, "large-result-stored-twice", lost)
-				} else {
-					require.NoError(t, lost)
-				}
-			})
-		})
-	}
-}
-
-func TestKnownAnEditOfTheIntervalDropsWhatIsOwed(t *testing.T) {
-	scenario(t, `{record: n, expr: vector(1)}`, func(t *testing.T, g *gateway) {
-		time.Sleep(time.Minute)
-		g.inflict(faults{nodesDown: true}, time.Minute)
-		g.heal(5 * time.Second)
-		g.load(`groups: [{name: g, interval: 1m, rules: [{record: n, expr: vector(1)}]}]`)
-		time.Sleep(175 * time.Second)
-		var dropped error
-		if !g.isLive("count_over_time(n[1m] offset 3m) == 6") {
-			dropped = errors.New("the outage lacks samples of the earlier interval")
-		}
-		knownbug.Open(t, "edit-of-interval-drops-owed", dropped)
-	})
 }
 
 func TestKnownAHoleAmongManySeriesDelaysTheOthersAlerts(t *testing.T) {

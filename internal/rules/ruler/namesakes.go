@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -19,61 +20,63 @@ func textOf(r *ruleset.Rule) ruleText {
 	return ruleText{uint32(xxhash.Sum64String(r.Query)), uint32(r.Annotations.Hash())}
 }
 
-// renumbered returns s, or after an edit that has moved some namesakes, a copy in which each has its own state again.
-// Namesakes have consecutive IDs. So removing the first of two gives the second the ID of the first.
-func (s *State) renumbered(g *ruleset.Group) *State {
+// renumber gives each moving rule the ID that it has in a text. Namesakes have consecutive IDs, so removing the first of two gives
+// the second the ID of the first.
+func (f *fitting) renumber(g *ruleset.Group) {
+	moves := f.movesTo(g)
+	if len(moves) == 0 {
+		return
+	}
+	before := maps.Clone(f.moving)
+	for from := range moves {
+		delete(f.moving, from)
+	}
+	for from, to := range moves {
+		rule := before[from]
+		rule.id = to
+		f.moving[to] = rule
+		f.restarted[from] = true
+		f.restarted[to] = true
+	}
+	for i, n := range f.next.Resolved {
+		f.next.Resolved[i].Rule = cmp.Or(moves[n.Rule], n.Rule)
+	}
+	for i, e := range f.next.Earlier {
+		f.next.Earlier[i].Rule = cmp.Or(moves[e.Rule], e.Rule)
+	}
+}
+
+// movesTo returns the new IDs of the moving rules whose IDs change.
+func (f *fitting) movesTo(g *ruleset.Group) map[uint64]uint64 {
 	byID := make(map[uint64]*ruleset.Rule, len(g.Rules))
 	for _, r := range g.Rules {
 		byID[r.ID] = r
 	}
+	isMoving := func(id uint64) bool { return f.moving[id].id == id }
 	moves := map[uint64]uint64{}
 	for _, first := range g.Rules {
-		_, hadNamesake := s.Rules[first.ID+1]
-		if byID[first.ID-1] != nil || (byID[first.ID+1] == nil && !hadNamesake) {
+		if first.ID != first.Identity || (byID[first.ID+1] == nil && !isMoving(first.ID+1)) {
 			continue
 		}
 		var before, after []ruleText
 		for id := first.ID; byID[id] != nil; id++ {
 			after = append(after, textOf(byID[id]))
 		}
-		for id := first.ID; s.has(id); id++ {
-			before = append(before, s.Rules[id].Text)
+		for id := first.ID; isMoving(id); id++ {
+			before = append(before, f.moving[id].Text)
 		}
 		for from, to := range matchNamesakes(before, after) {
-			moves[first.ID+uint64(from)] = first.ID + uint64(to)
+			if from != to {
+				moves[first.ID+uint64(from)] = first.ID + uint64(to)
+			}
 		}
 	}
-	maps.DeleteFunc(moves, func(from, to uint64) bool { return from == to })
-	if len(moves) == 0 {
-		return s
-	}
-	return s.moved(moves)
+	return moves
 }
 
 func (s *State) has(id uint64) bool {
 	_, ok := s.Rules[id]
 	return ok
-}
-
-func (s *State) moved(moves map[uint64]uint64) *State {
-	next := s.clone()
-	for from := range moves {
-		delete(next.Rules, from)
-	}
-	for from, to := range moves {
-		next.Rules[to] = s.Rules[from]
-	}
-	for i, n := range next.Resolved {
-		if to, ok := moves[n.Rule]; ok {
-			next.Resolved[i].Rule = to
-		}
-	}
-	for i, e := range next.Earlier {
-		if to, ok := moves[e.Rule]; ok {
-			next.Earlier[i].Rule = to
-		}
-	}
-	return next
 }
 
 // matchNamesakes returns the position of each earlier rule after an edit. Rules that are most alike are matched first, and the

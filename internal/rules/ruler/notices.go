@@ -97,7 +97,7 @@ func (r *Ruler) endings(p *published) (notices []Notice) {
 		}
 		switch {
 		case n.ResolvedAt == 0:
-		case !exists && !synced, exists && p.group.Grid.After(state.Done) <= reachable:
+		case !exists && !synced, exists && p.state.timetableOfRule(n.Rule).grid().After(state.Done) <= reachable:
 			continue
 		}
 		notices = append(notices, n)

@@ -111,7 +111,7 @@ func (w *worker) putBriefly(ctx context.Context, key string, previous register.V
 
 // outline returns what the group's own register holds of a State that is saved in parts. If those are lost, the rules go on from that.
 func (s *State) outline(parts []part) *State {
-	o := &State{Writer: s.Writer, Gateway: s.Gateway, Interval: s.Interval, Offset: s.Offset, Timing: s.Timing, Parts: parts}
+	o := &State{Writer: s.Writer, Gateway: s.Gateway, timetable: s.timetable, Behind: s.Behind, Timing: s.Timing, Parts: parts}
 	o.Rules = make(map[uint64]RuleState, len(s.Rules))
 	for id, rule := range s.Rules {
 		series := savedSeries{Unlisted: rule.count()}

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -31,7 +32,7 @@ const (
 type round struct {
 	*worker
 	rules  *catalog
-	group  *ruleset.Group
+	group  *ruleset.Group // that of worker.running. While a stage runs, it is the text of that stage.
 	now    int64
 	uptime schedule.Uptime
 	next   *State
@@ -42,6 +43,7 @@ type round struct {
 	silences    []schedule.Silence // of gateways
 
 	prefixes prefixLimits
+	owed     *ruleset.Index   // set by owedIndex
 	barred   map[uint64]int64 // as in published
 
 	changed    bool  // next must be saved
@@ -56,26 +58,17 @@ type round struct {
 	passes       []*repairPass             // to begin once the round counts
 }
 
-func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
-	r := &round{worker: w, rules: c, group: g, barred: map[uint64]int64{}, now: w.Now().UnixMilli()}
+func (w *worker) newRound(c *catalog) *round {
+	r := &round{worker: w, rules: c, group: c.groupOrEmpty(w.key), barred: map[uint64]int64{}, now: w.Now().UnixMilli()}
 	r.uptime, _ = w.savedUptime()
 	r.stateIsOut = r.uptime.Down(r.now) && w.standing() == schedule.Unsynced
 	r.noteHeldSenders()
-	renumbered := w.state.renumbered(g)
-	r.next, r.changed = renumbered.fittedTo(g, r.now)
-	if renumbered != w.state {
-		r.changed = true
-		clear(w.memory)
-	}
-	r.next.Editions = w.editionsToSave()
+	r.fit()
+	r.group = w.running(c, r.next)
+	r.next.Editions = w.editionsToSave(r.next)
 	r.changed = r.changed || len(r.next.Editions) != len(w.state.Editions)
 	r.next.Writer = w.id
 	r.next.Gateway = w.cfg.Self
-	for id := range w.memory {
-		if _, ok := r.next.Rules[id]; !ok {
-			delete(w.memory, id)
-		}
-	}
 	return r
 }
 
@@ -83,13 +76,16 @@ func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
 func (r *round) run(ctx context.Context) bool {
 	began := time.Now()
 	r.takeRepairs()
-	for _, stage := range r.group.Stages {
+	running := r.group
+	for _, stage := range running.Stages {
+		r.group = stage[0].Group
 		tasks := r.tasksOf(ctx, stage)
 		r.lookBeforeStage(ctx, stage, tasks)
 		if !r.runStage(ctx, tasks) {
 			return false
 		}
 	}
+	r.group = running
 	if r.progressed || r.refused {
 		r.next.Timing = Timing{r.now, time.Since(began).Seconds()}
 	}
@@ -111,8 +107,10 @@ func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*ta
 		}
 		memory := r.memoryOf(rule)
 		ready := r.readinessOf(rule, memory.inputs, due)
-		if state.Replay != nil && r.hasEnded(rule) {
-			tasks = append(tasks, r.replayTask(rule, ready.stored))
+		if r.next.hasEnded(rule) {
+			if r.hasWorkLeft(rule, state) {
+				tasks = append(tasks, r.looseEndsTask(rule, ready.stored))
+			}
 			continue
 		}
 		series := max(state.count(), len(state.Alerts))
@@ -121,8 +119,8 @@ func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*ta
 			r.barred[rule.ID] = common
 		}
 		allowed := min(ready.allowed, r.unsureAfter(rule), common)
-		if until, isEarlier := r.editions.until[rule]; isEarlier {
-			allowed = min(allowed, until)
+		if text, isBehind := r.next.Behind[rule.ID]; isBehind {
+			allowed = min(allowed, text.Until)
 		}
 		span, missed := memory.pace.Next(schedule.Situation{
 			Grid: r.group.Grid, Done: state.Done, Inputs: allowed, Series: series, Now: r.now, Uptime: r.uptime,
@@ -167,12 +165,16 @@ func (r *round) index() ruleset.Index { return r.rules.tenants[r.key.Namespace.T
 // stall shows why a rule cannot go on. Its alerts stay as they are.
 func (r *round) stall(rule *ruleset.Rule, held bool, why error) {
 	state := r.next.Rules[rule.ID]
-	held = held && !rule.Alerting
-	if state.Stalled && state.Held == held && r.now-state.LastEvaluation < r.group.Grid.Interval { // Saving each retry would add to an overload.
+	isAsBefore := state.Stalled && held == (state.RefusedSince == 0)
+	if isAsBefore && r.now-state.LastEvaluation < r.group.Grid.Interval { // Saving each retry would add to an overload.
 		return
 	}
 	state.Stalled = true
-	state.Held = held
+	state.Held = held && !rule.Alerting
+	state.RefusedSince = cmp.Or(state.RefusedSince, r.now)
+	if held {
+		state.RefusedSince = 0
+	}
 	if memory := r.memory[rule.ID]; memory != nil {
 		state.AwaitedUntil = memory.backlog.AwaitedUntil
 	}
@@ -264,8 +266,9 @@ func (r *round) finish(ctx context.Context, tasks []*task) bool {
 	return true
 }
 
+// isOwner goes by the latest text, as the worker does, since the time for a takeover depends on the interval.
 func (r *round) isOwner(ctx context.Context) bool {
-	return r.awaitOwnership(ctx, r.group) && !r.overtaken()
+	return r.awaitOwnership(ctx, r.rules.groupOrEmpty(r.key)) && !r.overtaken()
 }
 
 // horizon returns the latest time whose result may count. A query that waits out an outage is answered the moment that it
@@ -299,6 +302,12 @@ func (r *round) endSeries(ctx context.Context, s removedSeries) bool {
 
 // awaitsSuccessor reports whether a new rule that may carry some series on is late with its first evaluation.
 func (r *round) awaitsSuccessor(s removedSeries) bool {
+	for id, text := range r.next.Behind { // A text in between may have the rule again.
+		state := r.next.Rules[id]
+		if state.SampledAt == 0 && text.grid().After(state.Done) <= text.Until {
+			return true
+		}
+	}
 	return slices.ContainsFunc(r.index().Writers(s.Metric, nil), func(rule *ruleset.Rule) bool {
 		first := rule.Group.Grid.After(rule.Group.Since)
 		return s.SampledAt < first && first <= s.CheckAt && r.stateOf(rule).Done < first
@@ -319,7 +328,7 @@ func (r *round) pauseOfRules() time.Duration {
 	untilNext := time.UnixMilli(r.group.Grid.After(r.now)).Sub(now)
 	behind := slices.ContainsFunc(r.group.Rules, func(rule *ruleset.Rule) bool { return r.group.Grid.After(r.next.Rules[rule.ID].Done) <= r.now })
 	switch {
-	case !behind:
+	case !behind && len(r.next.Behind) == 0:
 		return untilNext
 	case r.refused:
 		return min(retryPause<<min(r.refusals-1, maxDoublings), max(untilNext, schedule.Tick))

@@ -16,7 +16,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -102,12 +101,12 @@ type Ruler struct {
 	backlog       *semaphore.Weighted
 	repairing     *semaphore.Weighted
 	alerts        *alertBudget
-	results       seriesBudget                     // those that are not written yet
-	lastResults   seriesBudget                     // as ruleMemory keeps them
-	deleted       atomic.Pointer[[]*ruleset.Group] // those of deletedGroups whose rules still owe evaluations
+	results       seriesBudget // those that are not written yet
+	lastResults   seriesBudget // as ruleMemory keeps them
 	contain       func(func()) error
 	logs          *rate.Limiter // of failing rules
 	states        sync.Map      // of *decodedState, by ruleset.Key
+	replaced      sync.Map      // of *decodedReplaced, by ruleset.Namespace
 	uptimes       atomic.Pointer[decodedUptime]
 	wanted        atomic.Bool // there are groups to share
 	greeted       atomic.Bool // the other gateways have been asked at least once
@@ -148,7 +147,6 @@ func New(cfg Config) *Ruler {
 	r.held.told = map[string][]schedule.Silence{}
 	r.results.limit = ResultsShare(cfg.Memory)
 	r.lastResults.limit = cfg.Memory / 16
-	r.deleted.Store(new([]*ruleset.Group))
 	r.compiled.Store(&catalog{})
 	guard := contain.NewGuard()
 	guard.Register(cfg.Registerer, "rules")
@@ -184,7 +182,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepProbing, r.keepBeating, r.keepGreeting, r.keepComparing,
-		r.keepCompiling, r.keepWorkers,
+		r.keepCompiling, r.keepWorkers, r.keepExpiring,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}
@@ -207,8 +205,6 @@ func (r *Ruler) keepWorkers(ctx context.Context) {
 		if edited || tick%ticksPerSweep == 0 {
 			deleted = r.deletedGroups(c)
 		}
-		owing := slices.DeleteFunc(slices.Clone(deleted), func(g *ruleset.Group) bool { return len(r.savedState(g.Key).Rules) == 0 })
-		r.deleted.Store(&owing)
 		r.wanted.Store(len(c.groups)+len(deleted) > 0)
 		attend := func(g *ruleset.Group) {
 			if w := r.workerToStart(g, edited); w != nil {

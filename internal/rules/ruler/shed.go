@@ -29,6 +29,9 @@ func (s *State) alertCounts() map[uint64]int {
 		if rule.Replay != nil {
 			n += len(rule.Replay.Alerts)
 		}
+		for _, d := range rule.Dropped {
+			n += len(d.Alerts)
+		}
 		if n > 0 {
 			counts[id] = n
 		}
@@ -63,6 +66,7 @@ func (s *State) shed(counts map[uint64]int, share float64) *State {
 			rule.Alerts = nil
 			rule.Replay = nil
 			rule.Bookmarks = nil
+			rule.Dropped = nil
 			next.Rules[id] = rule
 		}
 	}

@@ -3,11 +3,11 @@ package ruler
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/rules/alert"
@@ -20,6 +20,7 @@ import (
 // The registers. Each holds JSON in an S2 block.
 const (
 	namespacePrefix = ruleset.RegisterPrefix // and a ruleset.Namespace: a list of storedGroup
+	replacedPrefix  = "replaced/"            // and a ruleset.Namespace: a list of Edition
 	statePrefix     = "state/"               // and a ruleset.Key: a State
 	partPrefix      = "part/"                // and a ruleset.Key, a State.Writer and a number: a piece of a State
 	uptimeKey       = "uptime"               // a schedule.Uptime
@@ -37,10 +38,10 @@ const (
 // State is all that a group's next owner needs. Times are Unix milliseconds. A State that has been shared is never changed.
 type State struct {
 	// Writer is random for each worker. A worker whose save timed out knows its own state by it.
-	Writer   uint64               `json:"writer"`
-	Gateway  string               `json:"gateway"`
-	Interval int64                `json:"interval"`
-	Offset   int64                `json:"offset,omitempty"`
+	Writer  uint64 `json:"writer"`
+	Gateway string `json:"gateway"`
+	// timetable is that of the latest text that the State has followed.
+	timetable
 	Rules    map[uint64]RuleState `json:"rules,omitempty"` // by ruleset.Rule.ID
 	Resolved []Notice             `json:"resolved,omitempty"`
 	Removed  []removedSeries      `json:"removed,omitempty"`
@@ -49,7 +50,9 @@ type State struct {
 	Earlier []earlierFiring `json:"earlier,omitempty"`
 	// Parts is set only in an outline.
 	Parts []part `json:"parts,omitempty"`
-	// Editions is the earlier texts of the group that still owe evaluations.
+	// Behind has the rules that still run a replaced text, by ID. It is never changed once its round has begun.
+	Behind map[uint64]earlierText `json:"behind,omitempty"`
+	// Editions is the replaced texts that the rules still need, unless the register of replaced texts has them.
 	Editions []Edition `json:"editions,omitempty"`
 	// Told is the time up to which an owner was there to send what Resolved and Earlier had due.
 	Told int64 `json:"told,omitempty"`
@@ -63,13 +66,15 @@ type Timing struct {
 
 // RuleState is one rule's part of a State.
 type RuleState struct {
-	// Done is the time of the last finished evaluation. The samples of all up to it are stored, or are in Unwritten.
+	// Done is the time of the last finished evaluation. The samples of all up to it are stored, or are in Unwritten or Dropped.
 	Done  int64  `json:"done"`
 	Error string `json:"error,omitempty"`
 	// Stalled says that the next evaluation was refused, or waits for a rule whose evaluation was.
 	Stalled bool `json:"stalled,omitempty"`
 	// Held says that a recording rule is Stalled for the samples that an outage has held up, or for a rule that is Held.
 	Held bool `json:"held,omitempty"`
+	// RefusedSince is since when it has been Stalled for any other reason than such samples.
+	RefusedSince int64 `json:"refused_since,omitempty"`
 	Timing
 	SampledAt int64 `json:"sampled_at,omitempty"` // the time of its latest samples
 
@@ -82,6 +87,8 @@ type RuleState struct {
 	Replay *Replay       `json:"replay,omitempty"`
 	// Unwritten lets an alerting rule go on while the cluster takes no samples, as when its disks are full.
 	Unwritten []sampleRun `json:"unwritten,omitempty"`
+	// Dropped is the stretches whose samples did not fit in Unwritten, oldest first.
+	Dropped []droppedStretch `json:"dropped,omitempty"`
 
 	// Lingering is the series of alerts that a limit has cleared. The next result ends them.
 	Lingering []labels.Labels `json:"lingering,omitempty"`
@@ -141,18 +148,21 @@ func (s *State) Of(r *ruleset.Rule) RuleState {
 
 // stored returns the time up to which a rule's readers find its samples.
 func (s RuleState) stored(r *ruleset.Rule) int64 {
+	done := s.Done
 	if len(s.Unwritten) > 0 {
-		return min(s.Done, s.Unwritten[0].Time+r.Group.Offset-1)
+		done = min(done, s.Unwritten[0].Time+r.Group.Offset-1)
 	}
-	return s.Done
+	if len(s.Dropped) > 0 {
+		done = min(done, s.Dropped[0].Done)
+	}
+	return done
 }
 
 func (s *State) empty() bool { return len(s.Rules)+len(s.Resolved)+len(s.Removed) == 0 }
 
-// fittedTo returns a copy that has exactly the rules of g, and reports whether that must be saved.
-// The alerts of a removed rule are resolved at once, and its series end at what would have been its next evaluation.
-func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool) {
-	next = &State{Interval: g.Grid.Interval, Offset: g.Offset, Timing: s.Timing, Told: s.Told, Rules: make(map[uint64]RuleState, len(g.Rules)), Removed: slices.Clone(s.Removed)}
+// withoutRules returns a copy that has no rules, and none of the notices that are too old by now.
+func (s *State) withoutRules(now int64) *State {
+	next := &State{Timing: s.Timing, Told: s.Told, Rules: map[uint64]RuleState{}, Behind: map[uint64]earlierText{}, Removed: slices.Clone(s.Removed)}
 	term := resolvedFor
 	if len(s.Resolved) > manyResolved {
 		term = brieflyResolvedFor
@@ -161,61 +171,32 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 		return now-r.Since > term.Milliseconds() && s.Rules[r.Rule].Replay == nil // A Replay must know what has been sent.
 	})
 	next.Earlier = slices.DeleteFunc(slices.Clone(s.Earlier), func(e earlierFiring) bool { return e.hasTurn() && now >= e.Until })
-	// Other groups' rules lay the new times on the saved progress, so they would wait for evaluations that are never made.
-	hasNewTimes := next.Offset != s.Offset || (next.Interval != s.Interval && len(s.Rules) > 0)
-	changed = hasNewTimes || len(next.Resolved) != len(s.Resolved)
-	for _, r := range g.Rules {
-		state := s.Of(r)
-		state.Text = textOf(r)
-		state = s.refit(r, state, now)
-		if state.Decided != nil {
-			decided := *state.Decided
-			decided.State = s.refit(r, decided.State, now)
-			state.Decided = &decided
-		}
-		if state.Done-g.Offset > now+clockSlack {
-			state.Done = now
-			changed = true
-		}
-		next.Rules[r.ID] = state
-	}
-	for _, id := range slices.Sorted(maps.Keys(s.Rules)) {
-		if _, kept := next.Rules[id]; !kept {
-			next.remove(id, s.Rules[id], s.Interval, now)
-			if decided := s.Rules[id].Decided; decided != nil {
-				next.endSeriesOf(decided.State, s.Interval, now)
-			}
-			changed = true
-		}
-	}
-	return next, changed
+	return next
 }
 
-// refit returns a rule's state under the interval and the query_offset of its group, given that under those of s.
-func (s *State) refit(r *ruleset.Rule, state RuleState, now int64) RuleState {
-	g := r.Group
-	// A new interval begins at its edit, unless the old one has evaluations to make up.
-	if g.Grid.Interval != s.Interval && state.Done+s.Interval > g.Since {
-		state.Done = max(state.Done, g.Since)
+// upgrade gives a State that 0.5.0 has saved the timetables that it lacks. There, the rules of all texts ran on the latest's times.
+func (s *State) upgrade(key ruleset.Key) {
+	if s.Since != 0 || s.Interval == 0 {
+		return
 	}
-	// A new query_offset neither repeats nor skips a stretch of samples. But an alert's clock never goes back into the past.
-	shift := g.Offset - s.Offset
-	if r.Alerting {
-		shift = max(shift, min(now-state.Done, 0))
+	interval := model.Duration(time.Duration(s.Interval) * time.Millisecond)
+	s.Phase = ruleset.Compile(key.Namespace, ruleset.GroupSpec{Name: key.Name, Interval: interval}, 0).Grid.Phase
+	s.Behind = map[uint64]earlierText{}
+	for i, e := range s.Editions {
+		s.Editions[i].Since = max(s.Since, 1)
+		text := earlierText{s.timetable, e.Until}
+		text.Since = s.Editions[i].Since
+		for _, rule := range ruleset.Compile(key.Namespace, e.Spec, 0).Rules {
+			_, isPlaced := s.Behind[rule.Identity]
+			if isPlaced || !s.has(rule.ID) || s.Rules[rule.ID].Done > e.Until {
+				continue
+			}
+			for id := rule.Identity; s.has(id); id++ {
+				s.Behind[id] = text
+			}
+		}
+		s.Since = e.Until
 	}
-	if state.SampledAt == 0 || shift == 0 {
-		return state
-	}
-	state.Done += shift
-	state.Alerts = alert.Postponed(state.Alerts, shift)
-	if state.Replay != nil {
-		state.Replay = state.Replay.postponed(shift)
-	}
-	state.Bookmarks = slices.Clone(state.Bookmarks)
-	for i, b := range state.Bookmarks {
-		state.Bookmarks[i].From = b.From.postponed(shift)
-	}
-	return state
 }
 
 func (s *State) endSeriesOf(rule RuleState, interval, now int64) {
@@ -237,16 +218,6 @@ func (s *State) endSeriesOf(rule RuleState, interval, now int64) {
 	end(rule.Metric, rule.savedSeries)
 	end(ruleset.AlertsMetric, ofAlerts)
 	end(ruleset.ForStateMetric, ofAlerts)
-}
-
-func (s *State) remove(id uint64, rule RuleState, interval, now int64) {
-	s.endSeriesOf(rule, interval, now)
-	for _, a := range rule.Alerts {
-		if a.State() == alert.Firing {
-			a.ResolvedAt = now
-			s.Resolved = append(s.Resolved, Notice{a, id, now})
-		}
-	}
 }
 
 // resolve adds the resolutions of one rule. It keeps the latest for each label set, and none for an alert that fires again.

@@ -52,7 +52,7 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 	began := time.Now()
 	panicked := r.contain(func() {
 		if t.Span.N == 0 {
-			r.evaluateOnlyReplay(ctx, t)
+			r.evaluateLooseEnds(ctx, t)
 			return
 		}
 		if t.Rule.Alerting {
@@ -101,7 +101,7 @@ func (r *round) endStrays(ctx context.Context, t *task) {
 }
 
 func (r *round) senders(t *task) eval.Senders {
-	return eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog, Silences: r.silences, Looks: &r.looks}
+	return eval.Senders{Index: r.index().WithReplaced(r.replacedRecorders), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog, Silences: r.silences, Looks: &r.looks}
 }
 
 func (r *round) evaluateRecording(ctx context.Context, t *task) {
@@ -147,17 +147,17 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	}
 	t.err = err
 	t.tally = res.Tally
-	var waiting []sampleRun
-	t.output, waiting = takeSamples(t.state.Unwritten, t.earlierSamples)
-	t.output.Add(res.Output)
 	if err != nil {
 		return
 	}
 	t.Span.N = res.Steps
 	t.result.Resolved = res.Resolved
-	t.result.State = RuleState{SampledAt: t.Span.Last() - r.group.Offset, Alerts: res.Active, Lingering: res.Lingering, Replay: t.state.Replay, Unwritten: waiting}
+	t.result.State = RuleState{SampledAt: t.Span.Last() - r.group.Offset, Alerts: res.Active, Lingering: res.Lingering, Replay: t.state.Replay}
+	r.takeUnwritten(ctx, t)
+	t.addOutput(res.Output)
 	if (provisional || t.isAhead() || doubts.KeptPending) && t.state.Replay == nil {
-		t.result.State.Replay = &Replay{Done: t.Span.At(-1), Alerts: t.state.Alerts}
+		// After an edit of the interval, the time before the span may precede the evaluation that these alerts are from.
+		t.result.State.Replay = &Replay{Done: max(t.Span.At(-1), t.state.Done), Alerts: t.state.Alerts}
 	}
 	r.replay(ctx, t)
 }
@@ -209,7 +209,7 @@ func (r *round) blame(ctx context.Context, culprits map[*task]bool, err error) {
 // settle takes a task's outcome into the next State. A recording rule moves on only once its samples are stored.
 func (r *round) settle(t *task) {
 	err := t.err
-	if err == nil && t.unwritten != nil && !t.Rule.Alerting {
+	if err == nil && t.unwritten != nil && (!t.Rule.Alerting || t.Span.N == 0) {
 		if !t.decided {
 			t.memory.repeatsUntil = max(t.memory.repeatsUntil, t.Span.Last())
 		}

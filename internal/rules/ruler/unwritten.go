@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// While writes fail, a rule keeps maxUnwritten runs of ALERTS, and runsPerAlert more for each alert. The oldest go first.
+	// While writes fail, a rule keeps maxUnwritten runs of ALERTS, and runsPerAlert more for each alert. Later times are dropped.
 	maxUnwritten = 10_000
 	// runsPerAlert is enough for one life: pending, firing and ALERTS_FOR_STATE, each with its stale marker.
 	runsPerAlert = 6
@@ -47,10 +47,7 @@ func (r *round) unwrittenAfter(t *task) []sampleRun {
 		}
 	}
 	sortRuns(runs)
-	runs = joinRuns(runs, r.group.Grid.Interval)
-	alerts := max(len(t.state.Alerts), len(t.result.State.Alerts))
-	limit := max(maxUnwritten+runsPerAlert*alerts, len(t.state.Unwritten))
-	return runs[max(0, len(runs)-limit):]
+	return joinRuns(runs, r.group.Grid.Interval)
 }
 
 func sortRuns(runs []sampleRun) {

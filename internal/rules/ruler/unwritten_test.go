@@ -56,3 +56,34 @@ func TestRunsAreTakenInPortions(t *testing.T) {
 	require.Equal(t, 3, out.Len())
 	require.Equal(t, []sampleRun{{Labels: b, Time: 20}, {Labels: a, Time: 40, Step: 10}, {Labels: b, Time: 40}}, rest)
 }
+
+func TestNoSampleOfFlappingAlertsIsLostWhileItWaits(t *testing.T) {
+	const file = `groups: [{name: g, interval: 1s, rules: [{alert: Flaps, expr: "last_over_time(many[70s]) and on () vector(time()) % 2 < 1"}]}]`
+	for name, c := range map[string]struct {
+		faults
+		edited string
+	}{
+		"no fault":             {},
+		"for the registers":    {faults: faults{registersDown: true}},
+		"for full disks":       {faults: faults{disksFull: true}},
+		"and is then edited":   {faults{disksFull: true}, `groups: [{name: g, interval: 2s, rules: [{alert: Flaps, expr: none}]}]`},
+		"and is then replaced": {faults{disksFull: true}, groupOf("g", `{alert: Other, expr: none}`)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				g.load(file)
+				time.Sleep(5 * time.Second)
+				g.sendMany(100)
+				g.inflict(c.faults, 90*time.Second)
+				require.Less(t, len(g.state("Flaps").Unwritten), maxUnwritten+1000)
+				g.heal(0)
+				if c.edited != "" {
+					g.load(c.edited)
+				}
+				time.Sleep(2 * time.Minute)
+				require.True(t, g.isLive(`sum(count_over_time(ALERTS{i!=""}[1h])) == 3500`))
+				require.True(t, g.isLive(`sum(count_over_time(ALERTS{i!=""}[5m:1s])) == 3500`), "each sample has its stale marker")
+			})
+		})
+	}
+}

@@ -13,6 +13,22 @@ import (
 
 // passThroughEarlierRelease replaces a gateway. In between, each State is saved with only the fields that 0.4.0 knows.
 func (g *gateway) passThroughEarlierRelease() *gateway {
+	return g.passThrough(func(state *State) {
+		for id, rule := range state.Rules {
+			rule.Lingering = nil
+			rule.Text = ruleText{}
+			rule.Decided = nil
+			rule.Closing = eval.Closing{}
+			state.Rules[id] = rule
+		}
+	})
+}
+
+// passThroughPreviousRelease is the same for 0.5.0.
+func (g *gateway) passThroughPreviousRelease() *gateway { return g.passThrough(func(*State) {}) }
+
+// passThrough drops the fields that are new since 0.5.0, and lets forget drop more.
+func (g *gateway) passThrough(forget func(*State)) *gateway {
 	g.kill()
 	earlier := &gateway{world: g.world, alive: g.t.Context()}
 	registers := mirror.New(earlier, func(string) {})
@@ -21,13 +37,12 @@ func (g *gateway) passThroughEarlierRelease() *gateway {
 	for _, reg := range registers.List(statePrefix) {
 		var state State
 		require.NoError(g.t, decode(reg.Value, &state))
-		for id, rule := range state.Rules {
-			rule.Lingering = nil
-			rule.Text = ruleText{}
-			rule.Decided = nil
-			rule.Closing = eval.Closing{}
-			state.Rules[id] = rule
+		state.timetable = timetable{Interval: state.Interval, Offset: state.Offset}
+		state.Behind = nil
+		for i, e := range state.Editions {
+			state.Editions[i] = Edition{Spec: e.Spec, Until: e.Until}
 		}
+		forget(&state)
 		_, err := registers.Put(earlier.alive, reg.Key, reg.Version, encode(state), time.Now())
 		require.NoError(g.t, err)
 	}

@@ -79,7 +79,13 @@ func (r *round) earlierUnit(id, text uint64) *repair.Unit {
 }
 
 // textsOf returns the texts that the worker's group has had within repair.Reach.
-func (w *worker) textsOf(c *catalog) []*ruleset.Group { return []*ruleset.Group{c.groupOrEmpty(w.key)} }
+func (w *worker) textsOf(c *catalog) []*ruleset.Group {
+	texts := []*ruleset.Group{c.groupOrEmpty(w.key)}
+	for _, e := range w.editionsAfter(c, w.Now().UnixMilli()-repair.Reach) {
+		texts = append(texts, e.group)
+	}
+	return texts
+}
 
 // lookBeforeStage asks the shards what they have got since the last look of each rule that is about to run, and notes the times
 // that have missed it. Each stage looks for itself, so that the results of the earlier stages pass for no late samples.

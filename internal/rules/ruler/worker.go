@@ -101,19 +101,19 @@ func (w *worker) run(ctx context.Context) {
 		}
 		c := w.catalogFor(w.key.Namespace)
 		isNew := w.followSaved()
-		g := w.groupToRun(c)
+		w.followEdits(c)
 		if isNew {
 			w.alerts.settle(w.account, w.state)
-			w.publish(g, w.Now(), nil)
+			w.publish(w.running(c, w.state), w.Now(), nil)
 		}
 		tooNew := w.savedState(w.key).tooNew
 		deleted := c.groups[w.key] == nil && !tooNew
-		if c.unreadable(w.key.Namespace) || (deleted && w.state.empty() && w.erase(ctx)) {
+		if c.unreadable(w.key.Namespace) || (deleted && w.state.empty() && len(w.editions.open) == 0 && w.erase(ctx)) {
 			return
 		}
 		pause := retryPause
 		if !tooNew {
-			pause = w.containedStep(ctx, c, g)
+			pause = w.containedStep(ctx, c)
 			w.releaseForgotten()
 			w.alerts.settle(w.account, w.state)
 		}
@@ -143,7 +143,7 @@ func (w *worker) followSaved() bool {
 	w.base = saved.version
 	if saved.Writer != w.id {
 		w.state = saved.resumedAt(w.Now().UnixMilli())
-		w.editions.adopt(w.key, saved.Editions)
+		w.editions.seen = append(w.editions.seen, saved.Editions...)
 		w.unsaved = false
 		w.hasNoParts = false
 		w.undisturbed = 0
@@ -160,15 +160,15 @@ func (w *worker) overtaken() bool {
 }
 
 // containedStep keeps a panic from ending this gateway, and then each that takes the group over. Its rules show the error.
-func (w *worker) containedStep(ctx context.Context, c *catalog, g *ruleset.Group) (pause time.Duration) {
-	panicked := w.contain(func() { pause = w.step(ctx, c, g) })
+func (w *worker) containedStep(ctx context.Context, c *catalog) (pause time.Duration) {
+	panicked := w.contain(func() { pause = w.step(ctx, c) })
 	if panicked == nil {
 		return pause
 	}
 	w.memory = map[uint64]*ruleMemory{}
 	_ = w.contain(func() { // If this panics too, only the log and a metric tell.
-		r := w.newRound(c, g)
-		for _, rule := range g.Rules {
+		r := w.newRound(c)
+		for _, rule := range r.group.Rules {
 			r.stall(rule, false, panicked)
 		}
 		w.conclude(ctx, r)
@@ -177,8 +177,8 @@ func (w *worker) containedStep(ctx context.Context, c *catalog, g *ruleset.Group
 }
 
 // step evaluates what is due, and returns how long to wait before the next step.
-func (w *worker) step(ctx context.Context, c *catalog, g *ruleset.Group) time.Duration {
-	r := w.newRound(c, g)
+func (w *worker) step(ctx context.Context, c *catalog) time.Duration {
+	r := w.newRound(c)
 	if !r.run(ctx) {
 		w.memory = map[uint64]*ruleMemory{} // It has gone past the state.
 		return 0

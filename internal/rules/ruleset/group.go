@@ -51,6 +51,7 @@ type Group struct {
 	Hash   uint64 // of Key
 	Spec   GroupSpec
 	Since  int64 // when Spec was loaded; a new rule begins after that
+	Added  int64 // when the group was first loaded, or loaded again after a deletion
 	Grid   schedule.Grid
 	Offset int64 // how long before each time of Grid the queries are evaluated, and the samples dated
 	Rules  []*Rule

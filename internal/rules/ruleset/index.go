@@ -21,6 +21,7 @@ type Index struct {
 	byMetric     map[string][]*Rule
 	fixed        map[string]bool // the names of the labels that some rule sets
 	cache        *selectionCache
+	replaced     func(metric string) []*Group // as WithReplaced takes it, or nil
 }
 
 // selection is the rules whose series a selector may read, in the order of the Index.
@@ -60,6 +61,24 @@ func (r *Rule) metric() string {
 	return r.Name
 }
 
+// WithReplaced returns a copy that also knows the texts which recorded a metric before an edit. Otherwise their samples would pass
+// for those of a sender, and a rule would wait for that sender after an outage. Only the times of those groups count.
+func (x Index) WithReplaced(replaced func(metric string) []*Group) Index {
+	x.replaced = replaced
+	return x
+}
+
+// Recorders returns the groups of the Writers of a metric, and the replaced texts that recorded it.
+func (x Index) Recorders(metric string, matchers []*labels.Matcher) (groups []*Group) {
+	for _, r := range x.Writers(metric, matchers) {
+		groups = append(groups, r.Group)
+	}
+	if x.replaced != nil {
+		groups = append(groups, x.replaced(metric)...)
+	}
+	return groups
+}
+
 // Len returns the number of rules.
 func (x Index) Len() int { return len(x.rules) }
 
@@ -89,6 +108,17 @@ func (x Index) Inputs(r *Rule) []Input {
 		inputs = appendInput(inputs, x.from(s, end), Foreign)
 	}
 	return inputs
+}
+
+// ReadBy returns the rules whose metrics the selectors of r name. r need not be in the Index.
+func (x Index) ReadBy(r *Rule) (sources []*Rule) {
+	if len(x.rules) == 0 {
+		return nil
+	}
+	for _, s := range x.selections(r, false) {
+		sources = append(sources, s.rules...)
+	}
+	return sources
 }
 
 // Upstream returns the selectors of r, and of the rules that it reads, directly or not. ok is false if they are more than limit.
@@ -143,6 +173,9 @@ func (x Index) onFixed(matchers []*labels.Matcher) []*labels.Matcher {
 }
 
 func (x Index) writes(matchers []*labels.Matcher) bool {
+	if name := nameMatcher(matchers); x.replaced != nil && name != nil && len(x.replaced(name.Value)) > 0 {
+		return true
+	}
 	matchers = compiled(x.onFixed(matchers)...)
 	agrees := func(r *Rule) bool { return !slices.ContainsFunc(matchers, r.contradicts) }
 	return slices.ContainsFunc(x.metricsOf(matchers), func(metric string) bool { return slices.ContainsFunc(x.byMetric[metric], agrees) })
