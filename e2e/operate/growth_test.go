@@ -108,7 +108,7 @@ func dimensionsByRoute() []routeDimensions {
 		return grownRequest{body: text, form: url.Values{"namespace": {"x"}, "range": {"1h"}}, header: []string{"Content-Type", "application/yaml"}}
 	}
 	return []routeDimensions{
-		{`/(query|query_range|explain|format_query|query_exemplars)$`, queryDimensions()},
+		{`/(query|query_range|explain|format_query|parse_query|query_exemplars)$`, queryDimensions()},
 		{`/(series|labels|values)$|^POST .*/delete_series$`, dimensions{"selectors": repeated("match[]", `m0{l!="%d"}`)}},
 		{`/write$`, writeDimensions()},
 		{`/otlp/`, otlpDimensions()},
@@ -124,6 +124,7 @@ func dimensionsByRoute() []routeDimensions {
 		// These take at most a few names and numbers, or share a handler with a route above.
 		{`^(GET|DELETE) .*/config/v1/rules|^PUT .*/delete_series$|/clean_tombstones$|/rules/backfill$`, nil},
 		{` /(-/|metrics$|debug/pprof/|assets/|{\$})`, nil},
+		{`/v1/(features|scrape_pools|targets/metadata|status/(config|flags|runtimeinfo))$`, nil},
 		{`/v1/(metadata|targets|alerts|alertmanagers|status/(buildinfo|tsdb|rules)|plan|plan/changes|cluster|discovery|bucket|queries|tenants|tenants/costs)$`, nil},
 		{`/admin/(init|decommission|upgrade/finalize|retention|widen|accept_loss|bucket/(sync|restore)|queries/cancel|tenants|backup|backup/{part}|backup/lease/\w+)$`, nil},
 		// Its queries are parsed as those above are. What the controller does with them is not measured.

@@ -57,6 +57,13 @@ query_range query=1&start=START&end=END&step=0
 query_range query=1&end=END&step=1
 format_query query=sum(rate(x{a="b"}[5m]))by(job)/2
 format_query query=)
+parse_query query=-sum without (a) (rate(x{a=~"b"}[5m] offset 1h)) / on (a) group_left (b) topk(2, y @ 5) > bool (pi() + Inf)
+parse_query query=max_over_time((a or b @ end())[1h:1m] @ start() offset -5s) and label_replace(c, "a", "b", "c", "d")
+parse_query query=rate(x[(2m + step()) * 3] anchored) + sum_over_time(y[range():-(-1m)] offset (1m / 2))
+parse_query query=limitk(1, x)
+parse_query query=sum(
+scrape_pools a=b
+targets/metadata a=b
 series start=START
 series match[]={a=""}
 labels match[]=sum(x)

@@ -20,8 +20,9 @@ func File(t testing.TB, name, text string) string {
 }
 
 // Prometheus starts a real one that takes remote write, or skips the test if there is none.
-func Prometheus(t testing.TB, config string) Client {
-	c, _ := startServer(t, "prometheus", config, "--storage.tsdb.path", t.TempDir(), "--web.enable-remote-write-receiver", "--enable-feature=exemplar-storage")
+func Prometheus(t testing.TB, config string, flags ...string) Client {
+	flags = append(flags, "--storage.tsdb.path", t.TempDir(), "--web.enable-remote-write-receiver", "--enable-feature=exemplar-storage")
+	c, _ := startServer(t, "prometheus", config, flags...)
 	return c
 }
 

@@ -6,20 +6,10 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
-
-	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 func (s *Server) format(_ context.Context, w http.ResponseWriter, p *params) error {
-	text := p.query()
-	if p.err != nil {
-		return p.err
-	}
-	expr, err := split.Parse(s.parser, text)
-	if err != nil {
-		return blameQuery(err)
-	}
-	return s.sendData(w, p.r, prettify(expr))
+	return s.sendSyntax(w, p, func(expr parser.Expr) any { return prettify(expr) })
 }
 
 // prettify returns expr.Pretty(0), and spoils expr. Prometheus' formatter copies a text once for each pair of levels above it, and cannot

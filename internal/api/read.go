@@ -2,12 +2,10 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -18,10 +16,6 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
-// prometheusVersion is the release whose PromQL and API we implement. Clients
-// choose features by it.
-const prometheusVersion = "3.16.0"
-
 // readHandler sends a reply, or returns an error before it has sent anything.
 type readHandler func(ctx context.Context, w http.ResponseWriter, p *params) error
 
@@ -31,26 +25,36 @@ func (s *Server) mountReads() {
 		"query_range":         s.ranged,
 		"explain":             s.explain,
 		"format_query":        s.format,
+		"parse_query":         s.parse,
 		"series":              s.listedLookup(s.series),
 		"labels":              s.listedLookup(s.labelNames),
 		"label/{name}/values": s.listedLookup(s.labelValues),
 		"metadata":            s.metadata,
 		"query_exemplars":     s.exemplars,
-		// Tidemark scrapes nothing.
-		"targets": s.constant(json.RawMessage(`{"activeTargets":[],"droppedTargets":[]}`)),
-		"status/buildinfo": s.constant(map[string]any{
-			"features":    map[string]string{"ruler_config_api": "true"}, // Grafana offers its editor of rules by this.
-			"application": "Tidemark", "tidemarkVersion": s.cfg.Version, "version": prometheusVersion,
-			"revision": s.cfg.Revision, "branch": "", "buildUser": "", "buildDate": "", "goVersion": runtime.Version(),
-		}),
 	} {
 		s.mountRead(name, h)
 	}
+	s.mountStatus()
+}
+
+// A routeKind decides how long a read may take.
+type routeKind int
+
+const (
+	lookupRoute routeKind = iota // up to maxTimeout
+	queryRoute                   // longer if it has lost its summary
+)
+
+func (s *Server) reader(name string, kind routeKind, h readHandler) http.Handler {
+	return s.measured(name, s.leavingFiles(kind == queryRoute, func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, kind, w, r) }))
 }
 
 func (s *Server) mountRead(name string, h readHandler) {
-	isQuery := name == "query" || name == "query_range"
-	handler := s.measured(name, s.leavingFiles(isQuery, func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, isQuery, w, r) }))
+	kind := lookupRoute
+	if name == "query" || name == "query_range" {
+		kind = queryRoute
+	}
+	handler := s.reader(name, kind, h)
 	s.MountForTenant("GET /api/v1/"+name, Read, handler)
 	s.MountForTenant("POST /api/v1/"+name, Read, handler)
 }
@@ -75,7 +79,7 @@ func (s *Server) Selectors(form url.Values) ([][]*labels.Matcher, error) {
 	return l.Matchers, nil
 }
 
-func (s *Server) serveRead(h readHandler, isQuery bool, w http.ResponseWriter, r *http.Request) (status int) {
+func (s *Server) serveRead(h readHandler, kind routeKind, w http.ResponseWriter, r *http.Request) (status int) {
 	ctx, client := outlet.Begin(timing.Start(r.Context()), func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
 	defer client.End()
 	r = r.WithContext(ctx)
@@ -92,11 +96,11 @@ func (s *Server) serveRead(h readHandler, isQuery bool, w http.ResponseWriter, r
 	}()
 	p := readParams(w, r)
 	timeout := p.timeout()
-	if isQuery && timeout > maxTimeout {
+	if kind == queryRoute && timeout > maxTimeout {
 		var stop context.CancelFunc
 		ctx, stop = sched.WithMaxTimeout(ctx)
 		defer stop()
-	} else {
+	} else if kind == lookupRoute {
 		timeout = min(timeout, maxTimeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -117,8 +121,4 @@ func orTimeout(ctx context.Context, err error) error {
 		return context.DeadlineExceeded
 	}
 	return err
-}
-
-func (s *Server) constant(data any) readHandler {
-	return func(_ context.Context, w http.ResponseWriter, p *params) error { return s.sendData(w, p.r, data) }
 }

@@ -57,6 +57,9 @@ type Engine interface {
 type Config struct {
 	Writer *route.Writer // needs an Engine too, to take writes from pairs
 	Engine Engine
+	Syntax parser.Options // as the Engine has it
+	// Retention returns how long the samples of a request's tenants are kept, or 0 if that is not known. It may be nil.
+	Retention func(context.Context) time.Duration
 	// MayWrite refuses the writes of a tenant that is over its rate, before their bodies are read. It may be nil.
 	MayWrite func(context.Context) error
 	// ConfirmLease refuses the write of a load that has lost its lease, after its body is read. It may be nil.
@@ -120,7 +123,7 @@ func New(cfg Config) *Server {
 		cfg.Gatherer, _ = cfg.Registerer.(prometheus.Gatherer)
 	}
 	s := &Server{
-		cfg: cfg, mux: http.NewServeMux(), guard: &guard{grants: cfg.Grants, defaultTenant: cfg.DefaultTenant}, parser: parser.NewParser(parser.Options{}),
+		cfg: cfg, mux: http.NewServeMux(), guard: &guard{grants: cfg.Grants, defaultTenant: cfg.DefaultTenant}, parser: parser.NewParser(cfg.Syntax),
 		slowLog: newSampledLog(cfg.Logger), writeLog: newSampledLog(cfg.Logger),
 		requests: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_http_requests_total", Help: "Reads and writes answered.",

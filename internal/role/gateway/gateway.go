@@ -86,6 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 	checkNow := func() error { return present.CheckPresent(time.Now, writer.SendersNow) }
 	handler := p.API(api.Config{
 		Now: now, CheckNow: checkNow, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: reader, Ready: inService.ready,
+		Retention: limits.retentionOf,
 	})
 	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
 		return unpublishedGrids(agent.Map(), writer, reader, shards), nil
