@@ -110,7 +110,7 @@ func (t *tap) note(shard Shard, ref batch.Ref, at int64) {
 	}
 	instant := segment.Instant(at)
 	if touched := t.open().series[key]; touched != nil {
-		touched.Range = touched.Range.Hull(instant)
+		touched.Range = touched.Hull(instant)
 	} else if shard.Value(slot, segment.NameLabel) == t.metric {
 		t.open().series[key] = &touchedSeries{instant, key, shard.Labels(slot)}
 	}

@@ -29,7 +29,7 @@ const (
 // Choice is what a series with replicas shows. Copies of a shard may differ in it, since it is only a cache. It does not
 // change once the series has retired.
 type Choice struct {
-	newest int64 // as in Pulse. It stays when the sample at that time is withdrawn
+	newest int64 // the newest time that readers have been told of. It stays when the sample at that time is withdrawn
 	gap    int32
 	slot   uint32 // of the series
 	// lead is the slot of the stream that has the last turn, since leadFrom. It is NoSlot unless that stream is live.
@@ -38,7 +38,7 @@ type Choice struct {
 	// what the worse streams append.
 	settled    bool
 	zeroFails  bool
-	withdrawn  bool // as in Pulse
+	withdrawn  bool // see Withdrawn
 	hiddenFrom int64
 	leadFrom   int64
 	pace       *dedup.Pace // as in dedup.Lead

@@ -36,7 +36,7 @@ func (ch *Chooser) noteKinSample(c *Choice, own *stream, t int64, v float64, app
 		if appended {
 			own.mayHaveEnded = isMarker
 		} else { // It decides whether the next sample is an event.
-			w.MaxT = min(w.Range.Widened(dedup.KinReach).MaxT, ch.shard.At(own.slot).Newest)
+			w.MaxT = min(w.Widened(dedup.KinReach).MaxT, ch.shard.At(own.slot).Newest)
 			w.late = true
 		}
 		mayBeEvent = w.late || isMarker || !goesOn
@@ -50,7 +50,7 @@ func (ch *Chooser) noteKinSample(c *Choice, own *stream, t int64, v float64, app
 			c.kin.list.noteChange(c, w.Range, skew, isMarker || w.late, w.late || !isMarker)
 		}
 	}
-	near := w.Range.Widened(dedup.KinReach)
+	near := w.Widened(dedup.KinReach)
 	near.MinT = max(near.MinT, oldest)
 	switch {
 	case !mayBeEvent && ch.listsEvents(c, near) && !slices.ContainsFunc(eventsWithin(c.kin.events, near), w.reaches):
@@ -64,7 +64,7 @@ func (ch *Chooser) noteKinSample(c *Choice, own *stream, t int64, v float64, app
 	}
 }
 
-func (w kinWrite) reaches(e dedup.Event) bool { return w.Range.Widened(e.Reach()).Overlaps(e.T, e.T) }
+func (w kinWrite) reaches(e dedup.Event) bool { return w.Widened(e.Reach()).Overlaps(e.T, e.T) }
 
 // appendKinWrite joins w to the last of the list, if that is of the same series.
 func appendKinWrite(list []kinWrite, w kinWrite) []kinWrite {
@@ -72,7 +72,7 @@ func appendKinWrite(list []kinWrite, w kinWrite) []kinWrite {
 		return append(list, w)
 	}
 	last := &list[len(list)-1]
-	last.Range = last.Range.Hull(w.Range)
+	last.Range = last.Hull(w.Range)
 	last.late = last.late || w.late
 	return list
 }
@@ -114,7 +114,7 @@ func (ch *Chooser) relistKin() (reviews []kinReview) {
 func (ch *Chooser) relistWritten(w kinWrite) (changed, news segment.Range) {
 	c := w.choice
 	m := ch.liveMember(c)
-	near := w.Range.Widened(dedup.KinReach)
+	near := w.Widened(dedup.KinReach)
 	near.MinT = max(near.MinT, m.life.MinT)
 	old, wasListed := c.kin.events, ch.listsEvents(c, near)
 	holding := slices.DeleteFunc(slices.Clone(old), func(e dedup.Event) bool { return w.reaches(e) || ch.mayBeginAtFloor(e.T) })

@@ -89,7 +89,7 @@ func (c *Choice) charge(w familyWrites, work int) {
 
 // forgetChoice leaves to reads the choice in the range that some writes affect.
 func (ch *Chooser) forgetChoice(f *family, w familyWrites) {
-	affected := w.Range.Widened(dedup.Reach)
+	affected := w.Widened(dedup.Reach)
 	for i := range f.members {
 		m := &f.members[i]
 		if m.live() && len(w.to(m.choice)) > 0 {

@@ -35,7 +35,7 @@ func joinWrites(list []unchosen) familyWrites {
 	slices.SortStableFunc(list, func(a, b unchosen) int { return cmp.Compare(a.choice.slot, b.choice.slot) })
 	w := familyWrites{Range: segment.NoTimes(), list: list}
 	for _, u := range list {
-		w.Range = w.Range.Hull(u.Range)
+		w.Range = w.Hull(u.Range)
 		w.samples += u.samples
 		w.backlog = w.backlog || u.backlog
 	}
@@ -59,8 +59,8 @@ func (ch *Chooser) noteUnchosen(u unchosen) {
 	u.choice.unsettleNear(u.MaxT)
 	if n := len(ch.unchosen); n > 0 {
 		last := &ch.unchosen[n-1]
-		if last.choice == u.choice && last.replica == u.replica && last.Range.Widened(dedup.Reach).Overlaps(u.MinT, u.MaxT) {
-			last.Range = last.Range.Hull(u.Range)
+		if last.choice == u.choice && last.replica == u.replica && last.Widened(dedup.Reach).Overlaps(u.MinT, u.MaxT) {
+			last.Range = last.Hull(u.Range)
 			last.samples += u.samples
 			last.backlog = last.backlog || u.backlog
 			return
