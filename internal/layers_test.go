@@ -15,7 +15,9 @@ const (
 	gatewayReads = "./read/gateway"
 	sharedReads  = "./read/shared"
 	nodeReads    = "./read/node"
-	forTests     = "./wire/wiretest ./store/storetest ./store/tile/tiletest ./write/routetest ./write/sim ./read/corpus ./read/oracle ./bench/benchtest ./bucket/object/objecttest ./bubble ./knownbug ./suite"
+	// The features that entries reach. ./store/remote is one more, and works on files.
+	storeFeatures = "./store/pairs ./store/claims ./store/evidence ./store/moves ./store/legacy ./store/exemplars ./store/descriptions"
+	forTests      = "./wire/wiretest ./store/storetest ./store/tile/tiletest ./write/routetest ./write/sim ./read/corpus ./read/oracle ./bench/benchtest ./bucket/object/objecttest ./bubble ./knownbug ./suite"
 )
 
 // imports returns what each package under internal/ imports, tests aside, with our own packages' prefix cut off.
@@ -47,6 +49,9 @@ func TestImportsRunOneWay(t *testing.T) {
 		{"./batch", "./store ./read ./write ./plan", "a log entry lies below those who write and apply it"},
 		{"./plan", "./read", "reads follow the plan, never the reverse"},
 		{"./store", "./read ./plan ./write", "the store knows log entries, and not who reads or replicates them"},
+		{storeFeatures + " ./store/remote ./store/objects", "./store/head ./store/labelpool ./store/tile", "a feature does not know how series and strips are laid out"},
+		{storeFeatures, "os net syscall ./store/remote ./store/objects", "the result of an entry depends on nothing but the log"},
+		{"./store/remote ./store/objects ./store/shardfile", "./store/claims ./store/moves ./store/legacy", "files know nothing of who wrote their samples"},
 		{"./write", "./read ./plan", "a write does no work per summary or query"},
 		{"./read", "./write/host ./write/replica ./write/wal ./write/route ./plan/planner ./cluster/member", "reads get leases and plans through interfaces"},
 		{gatewayReads + " ./write/route ./backup ./role/gateway ./role/controller", "./store", "only nodes hold samples"},

@@ -12,15 +12,24 @@
 // Callers use one writer per shard, and do not overlap Open, Drop and Import.Commit for one id. Reads run in parallel
 // with everything.
 //
-// The parts:
+// This package is the path of a sample: define.go, apply.go, pack.go, checkpoint.go, compact.go, and read.go or strip.go. It is built of:
 //
 //	head       samples that are only in memory
 //	block      one series' samples, packed
 //	segment    the immutable files
+//	shardfile  a shard's list of them
 //	labelpool  the labels of live series
 //	index      matchers over live series
 //	change     what was written since a position
-//	dedup      the choice among replicas that scrape one target
-//	turn       its result, as a series keeps it
-//	legacy     the rule of releases up to 0.3.0, which replays their logs
+//
+// Each feature beside that path has a package, and a file of the same name here that connects the two:
+//
+//	pairs      which replica a series shows
+//	claims     who writes an OTLP series
+//	moves      metrics that change their shards
+//	remote     snapshots, and files whose samples are in the bucket
+//	exemplars  the node's budget for them
+//	legacy     what releases up to 0.3.0 stored
+//
+// metadata.go does that for package descriptions. A feature names a series by its slot or key, and never sees how it is laid out.
 package store
