@@ -49,7 +49,7 @@ func halfPushed(t *testing.T) *httptest.Server {
 		History:   []plan.Event{{Version: 8, Counts: map[string]int{"add": 1}, Changes: []plan.EventChange{{Kind: "add", Expr: "change" + markup}}}},
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/", web.Handler())
+	mux.Handle("/", web.Handler(func() string { return "anonymous" }))
 	reply := func(path string, body func(*http.Request) any) {
 		mux.HandleFunc("/api/v1/"+path, func(w http.ResponseWriter, r *http.Request) { _ = json.NewEncoder(w).Encode(body(r)) })
 	}

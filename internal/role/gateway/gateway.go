@@ -120,8 +120,9 @@ func Run(ctx context.Context, cfg Config) error {
 	measuring.Go(func() { limits.keepWatching(ctx) })
 	measuring.Go(func() { limits.stalls.run(ctx) })
 	measuring.Go(func() { limits.keepSaving(ctx) })
-	handler.MountForTenant("GET /{$}", api.Read, web.Handler())
-	handler.MountForTenant("GET /assets/", api.Read, web.Handler())
+	page := web.Handler(func() string { return agent.Map().Tenant() })
+	handler.MountForTenant("GET /{$}", api.Read, page)
+	handler.MountForTenant("GET /assets/", api.Read, page)
 	registerPlanMetrics(p.Registry, agent.Plan)
 	return p.Serve(ctx, handler, agent)
 }

@@ -13,6 +13,8 @@ const maxSeries = 200, truncated = "results truncated due to limit";
 const form = byId("ask", HTMLFormElement), text = byId("query", HTMLTextAreaElement);
 const span = byId("range", HTMLSelectElement), exact = byId("exact", HTMLInputElement), until = byId("end", HTMLInputElement);
 const tenant = byId("tenant", HTMLInputElement), answerBox = byId("answer", HTMLElement);
+/** Whom the reader's token is for, or else the default tenant. */
+const ownTenants = byId("own-tenants", HTMLMetaElement).content;
 let running = new AbortController();
 /** Draws the answer on show again, for a new width. @type {(() => void) | undefined} */
 let redraw;
@@ -80,8 +82,8 @@ const endFor = (time, step) => Math.floor(time / Math.min(step, 15)) * Math.min(
 
 /** @param {string} name */
 function showTenant(name) {
-  tenant.value = name;
-  if (name) tenant.hidden = false;
+  tenant.value = name || ownTenants;
+  if (tenant.value !== ownTenants) tenant.hidden = false;
 }
 
 /** Runs what the form says. @param {number} time in seconds */
@@ -111,6 +113,8 @@ async function run(time) {
 function follow() {
   const end = Number(read("end")), fixed = end > 0 && end < 1e11;
   showTenant(read("tenant"));
+  // A link names its tenant, or a reader with another token would get another tenant's answer.
+  if (read("query")) go({ tenant: tenant.value }, { replace: true, except: follow });
   text.value = read("query");
   exact.checked = read("exact") === "true";
   span.value = [...span.options].some((o) => o.value === read("range")) ? read("range") : "3600";
@@ -129,6 +133,7 @@ export function offer(query, owner = "") {
 export function startQueryBox() {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
+    showTenant(tenant.value);
     // The link always has the time, so that it shows others what this reader saw.
     const chosen = until.value === linked.text ? linked.seconds : new Date(until.value).getTime() / 1000;
     const end = Math.floor(until.value ? chosen : Date.now() / 1000);
@@ -146,6 +151,6 @@ export function startQueryBox() {
   byId("now", HTMLButtonElement).addEventListener("click", () => (until.value = ""));
   let width = answerBox.clientWidth;
   addEventListener("resize", () => width !== (width = answerBox.clientWidth) && redraw?.());
-  onLink(["query", "range", "end", "exact"], follow);
+  onLink(["query", "tenant", "range", "end", "exact"], follow);
   follow();
 }
