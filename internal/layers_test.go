@@ -58,7 +58,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{gatewayReads, nodeReads, "a gateway and a node share only what they send each other"},
 		{nodeReads, gatewayReads, "a gateway and a node share only what they send each other"},
 		{sharedReads, gatewayReads + " " + nodeReads, "what both sides share belongs to neither"},
-		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
+		{"./bench/check ./bench/oracle ./bench/world ./bench/estate", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
 		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./cluster/roll ./cluster/widen ./role/controller/leader ./read/shared/split ./sched ./rules/alert ./rules/schedule", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {
 		checked := 0

@@ -30,6 +30,7 @@ type compareCommand struct {
 	systemFlags
 
 	Workload workloadFlags `embed:""`
+	Estate   estateFlags   `embed:""`
 	Ramp     rampFlags     `embed:""`
 	Output   outputFlags   `embed:""`
 
@@ -104,6 +105,7 @@ func (c *compareCommand) runOne(ctx context.Context, one contender) (r *report.R
 	}
 	fmt.Printf("\n== %s ==\n", system.Name)
 	cfg := c.Workload.config(c.Duration)
+	c.Estate.apply(&cfg)
 	cfg.Target, cfg.Processes, cfg.DataDir = system.Target, system.Processes, system.DataDir
 	cfg.Ramp, cfg.Settle = c.Ramp.config(), system.Settle
 	if system.Name == "victoriametrics" {

@@ -20,7 +20,7 @@ type workloadFlags struct {
 	Scale            float64       `default:"0.01" help:"Share of full load: 1 is 12 million series and 40,000 queries a minute."`
 	Seed             uint64        `default:"1" help:"Chooses the fleet, its samples and the queries."`
 	QuerySeed        uint64        `help:"Chooses other dashboards and queries over the same samples."`
-	Queries          float64       `placeholder:"N" help:"Queries a minute, in place of 40,000 times the scale."`
+	Queries          float64       `placeholder:"N" help:"Queries a minute, in place of those that follow from the scale."`
 	Rules            int           `placeholder:"N" help:"Load this many rules into the system, at 30 s, in place of sending alerts as queries. Full load has 2,600."`
 	History          time.Duration `default:"1h" help:"How much history to load first."`
 	Past             time.Duration `placeholder:"336h" help:"Load this much thinner history before that: all its series, and few of their samples."`
@@ -42,6 +42,21 @@ func (f workloadFlags) config(duration time.Duration) run.Config {
 		History: f.History, Warmup: f.Warmup, Duration: duration, Checks: f.Checks, Progress: os.Stderr,
 		Past: f.Past, PastEvery: f.PastEvery, PastMetric: f.PastMetric, Rules: f.Rules, SenderSources: f.SenderSources,
 	}
+}
+
+// estateFlags choose another workload than Harborline's.
+type estateFlags struct {
+	Workload string `enum:"harborline,estate" default:"harborline" help:"With estate, --scale 1 is a Kubernetes company with 100 million series and 120,000 queries a minute."`
+	Slice    string `placeholder:"NAMES" help:"Keep all the estate's pods, but only these metrics and their queries: pods, services, mesh or names of metrics, with commas."`
+	Rollout  bool   `help:"Replace a third of the estate's pods in the first five minutes of the timed part."`
+}
+
+func (f estateFlags) apply(cfg *run.Config) {
+	if f.Workload == run.Estate {
+		cfg.Workload = run.Estate
+	}
+	cfg.Slice = f.Slice
+	cfg.Rollout = f.Rollout
 }
 
 // rampFlags ask for the highest rate of queries.
@@ -96,6 +111,7 @@ func (p *part) UnmarshalText(text []byte) error {
 type runCommand struct {
 	Target   targetFlags   `embed:""`
 	Workload workloadFlags `embed:""`
+	Estate   estateFlags   `embed:""`
 	Ramp     rampFlags     `embed:""`
 	Output   outputFlags   `embed:""`
 
@@ -105,6 +121,7 @@ type runCommand struct {
 
 func (c *runCommand) Run(ctx context.Context) error {
 	cfg := c.Workload.config(c.Duration)
+	c.Estate.apply(&cfg)
 	cfg.Ramp = c.Ramp.config()
 	if err := c.Target.apply(&cfg); err != nil {
 		return err

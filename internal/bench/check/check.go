@@ -17,8 +17,10 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
 
 	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/estate"
 	"harborline.example/tidemark/internal/bench/feed"
 	"harborline.example/tidemark/internal/bench/oracle"
 	"harborline.example/tidemark/internal/bench/world"
@@ -46,13 +48,16 @@ type Verdict struct {
 	Steps, Points, Unsettled int
 	// Edge is set if a compared step lies within one scrape interval of the newest acknowledged sample, or after it.
 	Edge bool
+	// TooLarge is set if nothing was compared, because the engine would need gigabytes or minutes for a single step.
+	TooLarge bool
 	// Mismatch describes the first difference. It is empty if the answer is right.
 	Mismatch string
 }
 
-// Checker checks answers about one world. It is safe for concurrent use.
+// Checker checks answers about one world, or one estate if that is set. It is safe for concurrent use.
 type Checker struct {
-	World *world.World
+	World  *world.World
+	Estate *estate.Estate
 	// Origin is the time of the oldest sample in the store.
 	Origin int64
 	Past   world.Past
@@ -81,6 +86,9 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 		}
 	}
 	in := c.inputs(expr, r)
+	if in.tooLarge {
+		return Verdict{TooLarge: true}, nil
+	}
 	settled := all
 	if in.inFlight <= all.end() {
 		settled.steps = int(max(0, in.inFlight-all.start+all.step-1) / all.step)
@@ -89,10 +97,9 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 	if c.Retention > 0 {
 		settled = settled.from(r.Answered.Add(-c.Retention).UnixMilli() + reach(expr))
 	}
-	v.Edge = settled.steps > 0 && in.series > 0 && settled.end() >= in.newest-world.Interval
-	data := oracle.Data{World: c.World, Origin: c.Origin, Past: c.Past, Until: r.Acked.Of, Shift: r.Acked.ShiftOf}
-	for _, g := range c.affordable(settled, in.series, len(r.Answer.Body)) {
-		points, mismatch, err := compare(ctx, data, expr, g, got, r.Answer.ErrorBound)
+	v.Edge = settled.steps > 0 && in.series > 0 && settled.end() >= in.newest-in.interval
+	for _, g := range c.affordable(settled, in, len(r.Answer.Body)) {
+		points, mismatch, err := compare(ctx, in.data, expr, g, got, r.Answer.ErrorBound)
 		if err != nil {
 			return v, err
 		}
@@ -114,13 +121,23 @@ func reach(expr parser.Expr) int64 {
 
 // inputs describes the series that a query selects.
 type inputs struct {
-	series int
+	// data has their acknowledged samples, about one in each interval.
+	data     storage.Queryable
+	interval int64
+	series   int
+	tooLarge bool
 	// newest is the latest mark of acknowledgement among them, and inFlight the oldest sample in flight.
 	newest, inFlight int64
 }
 
 func (c Checker) inputs(expr parser.Expr, r Record) inputs {
-	in := inputs{inFlight: math.MaxInt64}
+	if c.Estate != nil {
+		return c.estateInputs(expr, r)
+	}
+	in := inputs{
+		data:     oracle.Data{World: c.World, Origin: c.Origin, Past: c.Past, Until: r.Acked.Of, Shift: r.Acked.ShiftOf},
+		interval: world.Interval, inFlight: math.MaxInt64,
+	}
 	for _, m := range c.matches(expr, r.Query.End) {
 		source := m.Run.Source
 		acked := r.Acked.Of(source)
@@ -128,6 +145,32 @@ func (c Checker) inputs(expr parser.Expr, r Record) inputs {
 		in.newest = max(in.newest, acked)
 		if next := source.Time(source.After(acked)); next <= r.Sent.Of(source) {
 			in.inFlight = min(in.inFlight, next-r.Sent.Lead)
+		}
+	}
+	return in
+}
+
+// What the engine is given at most for one step of an estate's query.
+const (
+	maxSeries  = 1_200_000
+	maxSamples = 200_000_000
+)
+
+func (c Checker) estateInputs(expr parser.Expr, r Record) inputs {
+	in := inputs{data: oracle.EstateData{Estate: c.Estate, Origin: c.Origin, Until: r.Acked.OfQueue}, interval: 30_000, inFlight: math.MaxInt64}
+	window := reach(expr)
+	affordable := min(maxSeries, maxSamples/(1+min(window, max(0, r.Query.End-c.Origin))/in.interval))
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		for s := range c.Estate.Select(matchers, c.Origin, gridOf(r.Query).start-window, r.Query.End) {
+			in.series++
+			if int64(in.series) > affordable {
+				return inputs{tooLarge: true}
+			}
+			acked := r.Acked.OfQueue(s.Queue)
+			in.newest = max(in.newest, acked)
+			if next := max(s.From, s.ReadyAfter(acked)); next < min(s.To, s.ReadyAfter(r.Sent.OfQueue(s.Queue))) {
+				in.inFlight = min(in.inFlight, s.Time(next))
+			}
 		}
 	}
 	return in
@@ -141,7 +184,7 @@ func (c Checker) matches(expr parser.Expr, end int64) []world.Match {
 	return all
 }
 
-// Sources returns the sources whose samples can change the answer to q.
+// Sources returns the world's sources whose samples can change the answer to q.
 func (c Checker) Sources(q client.Query) ([]*world.Source, error) {
 	expr, err := oracle.Parse(q.Expr)
 	if err != nil {
@@ -177,12 +220,12 @@ func (g grid) from(t int64) grid {
 }
 
 // affordable returns the stretches of g to compare. The older one is placed by salt.
-func (c Checker) affordable(g grid, series, salt int) []grid {
+func (c Checker) affordable(g grid, in inputs, salt int) []grid {
 	if g.steps == 0 {
 		return nil
 	}
 	empty := int(max(0, c.Origin-g.start) / g.step) // steps before the origin cost nothing
-	length := max(2, sampleBudget/2/max(1, series*int(1+g.step/world.Interval)))
+	length := max(2, sampleBudget/2/max(1, in.series*int(1+g.step/in.interval)))
 	choices := g.steps - empty - 2*length
 	if choices <= 0 {
 		return []grid{g}

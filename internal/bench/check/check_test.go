@@ -159,7 +159,7 @@ func TestLeewayIsGivenOnlyWhereItIsDue(t *testing.T) {
 func TestCostlyAnswersAreComparedOnTheirNewestSteps(t *testing.T) {
 	whole := grid{origin - 1_500_000, 15_000, 341}
 	for salt := range 500 {
-		parts := Checker{Origin: origin}.affordable(whole, 200_000, salt)
+		parts := Checker{Origin: origin}.affordable(whole, inputs{series: 200_000, interval: world.Interval}, salt)
 		require.Len(t, parts, 2)
 		require.Equal(t, whole.end(), parts[0].end())
 		require.GreaterOrEqual(t, parts[1].start, int64(origin))

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
 
 	"harborline.example/tidemark/internal/bench/oracle"
 )
@@ -29,11 +30,11 @@ type comparison struct {
 }
 
 // compare returns how many points the right answer has on g, and the first difference from it.
-func compare(ctx context.Context, data oracle.Data, expr parser.Expr, g grid, got result, bound float64) (points int, mismatch string, err error) {
+func compare(ctx context.Context, data storage.Queryable, expr parser.Expr, g grid, got result, bound float64) (points int, mismatch string, err error) {
 	eval := func(query string) result {
 		r := result{}
 		if err == nil {
-			err = data.Eval(ctx, query, g.start, g.end(), g.step, r.addSample)
+			err = oracle.Eval(ctx, data, query, g.start, g.end(), g.step, r.addSample)
 		}
 		return r
 	}

@@ -2,30 +2,22 @@ package feed
 
 import (
 	"encoding/binary"
-	"math"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"harborline.example/tidemark/internal/bench/remote"
 	"harborline.example/tidemark/internal/bench/world"
 )
 
-// Protobuf tags, which are a field number and a wire type. Samples and histograms are alike in both versions.
+// Protobuf tags, which are a field number and a wire type. Histograms are alike in both versions.
 const (
-	tagSeriesV1    = 1<<3 | 2
 	tagSymbolV2    = 4<<3 | 2
 	tagSeriesV2    = 5<<3 | 2
-	tagLabels      = 1<<3 | 2 // a label in 1.0, all label references in 2.0
-	tagSample      = 2<<3 | 2
 	tagHistogramV1 = 4<<3 | 2
 	tagHistogramV2 = 3<<3 | 2
-	tagLabelName   = 1<<3 | 2
-	tagLabelValue  = 2<<3 | 2
-	tagValue       = 1<<3 | 1
-	tagTimestamp   = 2 << 3
 )
 
 // label is a label with its 1.0 encoding.
@@ -37,9 +29,7 @@ type label struct {
 func encodeLabels(lset labels.Labels) []label {
 	encoded := make([]label, 0, lset.Len())
 	lset.Range(func(l labels.Label) {
-		pair := protowire.AppendString([]byte{tagLabelName}, l.Name)
-		pair = protowire.AppendString(append(pair, tagLabelValue), l.Value)
-		encoded = append(encoded, label{l, protowire.AppendBytes([]byte{tagLabels}, pair)})
+		encoded = append(encoded, label{l, remote.AppendLabel(nil, l.Name, []byte(l.Value))})
 	})
 	return encoded
 }
@@ -78,7 +68,7 @@ type encoder struct {
 	symbols map[string]uint64
 	table   []byte // the symbols, encoded
 	scrapes []world.Scrape
-	packed  []byte
+	remote.Compressor
 }
 
 func (e *encoder) reset() {
@@ -115,7 +105,7 @@ func (e *encoder) add(run world.Run, templates []*world.Template) {
 	}
 	source := encodeLabels(run.Source.Labels(run.Generation))
 	layouts := e.layouts[run.Source.Service]
-	tag := byte(tagSeriesV1)
+	tag := byte(remote.TagSeries)
 	if e.v2 {
 		tag = tagSeriesV2
 	}
@@ -150,7 +140,7 @@ func (e *encoder) appendLabels(b []byte, places layout, source []label) []byte {
 		}
 	}
 	if e.v2 {
-		b = protowire.AppendBytes(append(b, tagLabels), e.refs)
+		b = protowire.AppendBytes(append(b, remote.TagLabels), e.refs)
 	}
 	return b
 }
@@ -177,9 +167,7 @@ func (e *encoder) symbol(s string) uint64 {
 func appendFloats(b []byte, t *world.Template, scrapes []world.Scrape) []byte {
 	for i := range scrapes {
 		sc := &scrapes[i]
-		b = append(b, tagSample, byte(10+protowire.SizeVarint(uint64(sc.Time))), tagValue)
-		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(t.Value(sc)))
-		b = protowire.AppendVarint(append(b, tagTimestamp), uint64(sc.Time))
+		b = remote.AppendSample(b, sc.Time, t.Value(sc))
 	}
 	return b
 }
@@ -200,13 +188,12 @@ func (e *encoder) appendHistograms(b []byte, t *world.Template, scrapes []world.
 	return b
 }
 
-// finish returns the compressed request. The caller owns it, since an HTTP transport may read it after a failed call.
+// finish returns the compressed request.
 func (e *encoder) finish() []byte {
 	plain := e.body
 	if e.v2 {
 		e.table = append(e.table, e.body...)
 		plain = e.table
 	}
-	e.packed = s2.EncodeSnappy(e.packed[:cap(e.packed)], plain)
-	return append([]byte(nil), e.packed...)
+	return e.Compress(plain)
 }

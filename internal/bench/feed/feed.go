@@ -1,5 +1,5 @@
-// Package feed writes a world's samples to a remote-write receiver, and knows at every moment which of them have been
-// acknowledged and which are in flight.
+// Package feed writes a world's or an estate's samples to a remote-write receiver, and knows at every moment which of them
+// have been acknowledged and which are in flight.
 //
 // Sources are dealt out to senders. A sender acts as one queue of a Prometheus: it has one request in flight, sends
 // scrapes in time order and retries until the receiver accepts them. So its progress is two times, which is what Marks
@@ -7,19 +7,17 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/estate"
 	"harborline.example/tidemark/internal/bench/world"
 )
-
-const sourcesPerSender = 16
 
 // Part is one of several processes that share a workload. Index counts from 0. The zero value is the whole.
 type Part struct{ Index, Of int }
@@ -34,6 +32,8 @@ type Receiver interface {
 
 // Config describes a feed.
 type Config struct {
+	// Estate, if set, is written in place of World. V2, Pairs, SenderSources and Past do not apply to it.
+	Estate   *estate.Estate
 	World    *world.World
 	Receiver Receiver
 	// V2 chooses remote write 2.0.
@@ -68,15 +68,29 @@ type Feed struct {
 	senders  []*sender // of all parts
 	senderOf []int     // by source
 	queues   []*sender // the senders of this part, and their standbys
+	// window is how much of every series' history is written before any series goes further, in milliseconds.
+	window   int64
 	outage   atomic.Pointer[time.Time]
 	encoders sync.Pool
 	written  atomic.Int64
 	holding  sync.Mutex // one Hold gathers turns at a time
 }
 
+// queue holds a sender's samples, in the order of some time that each has.
+type queue interface {
+	// Next returns how far the request that follows a time goes, and when it is complete.
+	Next(after int64) (through, full int64)
+	// Request encodes the request that Next has described.
+	Request(after, through int64) (body []byte, samples int)
+	// History yields the builders of requests that cover (after, through], and that can be sent in any order.
+	History(after, through int64) iter.Seq[func() (body []byte, samples int)]
+}
+
 type sender struct {
-	sources []*world.Source
+	queue
+	sources []*world.Source // of a world
 	lag     int64
+	part    int
 	own     bool
 	// Every sample up to acked has been acknowledged, and none after sent has left. acked <= sent.
 	acked, sent atomic.Int64
@@ -94,37 +108,30 @@ type sender struct {
 
 // New deals out the sources. It sends nothing.
 func New(cfg Config) *Feed {
-	w := cfg.World
-	f := &Feed{cfg: cfg, senderOf: make([]int, len(w.Sources))}
-	filling := map[int64]int{} // by lag
-	for _, i := range rand.New(rand.NewPCG(w.Seed, 2)).Perm(len(w.Sources)) {
-		source := w.Sources[i]
-		n, ok := filling[source.Lag]
-		if !ok || len(f.senders[n].sources) == cmp.Or(cfg.SenderSources, sourcesPerSender) {
-			n = len(f.senders)
-			filling[source.Lag] = n
-			f.senders = append(f.senders, f.newSender(source.Lag, cfg.Part.Owns(n)))
-		}
-		f.senders[n].sources = append(f.senders[n].sources, source)
-		f.senderOf[i] = n
-	}
-	if cfg.Pairs != NoPairs {
-		f.addStandbys()
-	}
-	layouts := map[*world.Service][]layout{w.Hosts: newLayouts(w.Hosts)}
-	for _, svc := range w.Services {
-		layouts[svc] = newLayouts(svc)
-	}
-	f.encoders.New = func() any {
-		return &encoder{v2: cfg.V2, past: cfg.Past, layouts: layouts, symbols: map[string]uint64{}}
+	f := &Feed{cfg: cfg}
+	if cfg.Estate != nil {
+		f.dealOutEstate(cfg.Estate)
+	} else {
+		f.dealOutWorld(cfg.World)
 	}
 	return f
 }
 
-func (f *Feed) newSender(lag int64, own bool) *sender {
-	s := &sender{lag: lag, own: own, turn: make(chan struct{}, 1)}
+// dealOutEstate gives each part whole agents in a row, so that it has all the samples of most of its services.
+func (f *Feed) dealOutEstate(e *estate.Estate) {
+	f.window = 20 * 60_000
+	for i := range e.Queues() {
+		agentsFirst := i - i%estate.QueuesPerAgent
+		s := f.newSender(0, agentsFirst*max(1, f.cfg.Part.Of)/e.Queues())
+		s.queue = e.Queue(i)
+		f.senders = append(f.senders, s)
+	}
+}
+
+func (f *Feed) newSender(lag int64, part int) *sender {
+	s := &sender{lag: lag, part: part, own: part == f.cfg.Part.Index, turn: make(chan struct{}, 1)}
 	s.acked.Store(f.cfg.Origin - 1)
-	if own {
+	if s.own {
 		s.acked.Store(max(f.cfg.Origin-1, f.cfg.Loaded-lag))
 		f.queues = append(f.queues, s)
 	}

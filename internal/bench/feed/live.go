@@ -2,19 +2,11 @@ package feed
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/bench/client"
-	"harborline.example/tidemark/internal/bench/world"
-)
-
-// Prometheus' defaults for a remote-write queue.
-const (
-	requestSamples = 2000
-	sendDeadline   = 5000 // milliseconds
 )
 
 // Live sends scrapes as they fall due until ctx ends, and then returns nil. It returns an error if the receiver
@@ -33,7 +25,8 @@ func (f *Feed) Live(ctx context.Context) error {
 
 func (f *Feed) runSender(ctx context.Context, s *sender) error {
 	for {
-		runs, through, full := s.nextRequest(s.acked.Load())
+		after := s.acked.Load()
+		through, full := s.Next(after)
 		due := time.UnixMilli(full + s.lag + s.skew)
 		if !client.SleepUntil(ctx, due) {
 			return ctx.Err()
@@ -42,12 +35,12 @@ func (f *Feed) runSender(ctx context.Context, s *sender) error {
 			s.down.Store(true)
 			return nil
 		}
-		body, samples := f.encode(func(e *encoder) {
-			e.sendAs(s)
-			for _, run := range runs {
-				e.add(run, run.Source.Service.Templates)
-			}
-		})
+		body, samples := s.Request(after, through)
+		if samples == 0 {
+			s.sent.Store(through)
+			s.acked.Store(through)
+			continue
+		}
 		if !s.take(ctx) {
 			return ctx.Err()
 		}
@@ -70,35 +63,6 @@ func (f *Feed) runSender(ctx context.Context, s *sender) error {
 	}
 }
 
-// nextRequest returns the whole scrapes that follow a time and fit in a request, the time of the last one, and the time
-// at which the request is complete.
-func (s *sender) nextRequest(after int64) (runs []world.Run, through, full int64) {
-	through = after
-	deadline := int64(math.MaxInt64)
-	for samples := 0; ; {
-		t := int64(math.MaxInt64)
-		for _, source := range s.sources {
-			t = min(t, source.Time(source.After(through)))
-		}
-		deadline = min(deadline, t+sendDeadline)
-		if t > deadline {
-			return runs, through, deadline
-		}
-		// Scrapes of the same millisecond travel together, so that a time says what has been sent.
-		longer := runs
-		for _, source := range s.sources {
-			longer = source.Runs(longer, source.After(through), source.After(t))
-		}
-		for _, run := range longer[len(runs):] {
-			samples += len(run.Source.Service.Templates)
-		}
-		if samples > requestSamples && len(runs) > 0 {
-			return runs, through, t
-		}
-		runs, through = longer, t
-	}
-}
-
 // Overdue returns how many live requests were due before t and have not been acknowledged.
 func (f *Feed) Overdue(t int64) int {
 	n := 0
@@ -106,7 +70,7 @@ func (f *Feed) Overdue(t int64) int {
 		if s.down.Load() {
 			continue
 		}
-		for _, through, full := s.nextRequest(s.acked.Load()); full+s.lag+s.skew < t; _, through, full = s.nextRequest(through) {
+		for through, full := s.Next(s.acked.Load()); full+s.lag+s.skew < t; through, full = s.Next(through) {
 			n++
 		}
 	}

@@ -2,7 +2,10 @@ package feed
 
 import (
 	"context"
+	"iter"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +26,12 @@ type Marks struct {
 
 // Of returns the mark of a source.
 func (m Marks) Of(s *world.Source) int64 { return m.times[m.senderOf[s.ID]] }
+
+// OfQueue returns the mark of one of an estate's queues.
+func (m Marks) OfQueue(i int) int64 { return m.times[i] }
+
+// Oldest returns the earliest of the marks.
+func (m Marks) Oldest() int64 { return slices.Min(m.times) }
 
 // ShiftOf says which of a source's marked samples are its standby's.
 func (m Marks) ShiftOf(s *world.Source) world.Shift { return m.shifts[m.senderOf[s.ID]] }
@@ -88,11 +97,20 @@ func (f *Feed) sendersOf(sources []*world.Source) map[*sender]bool {
 // Hold waits until the sources have nothing in flight, and keeps them from sending while during runs. If ctx ends
 // first, during is not called.
 func (f *Feed) Hold(ctx context.Context, sources []*world.Source, during func()) {
+	f.hold(ctx, maps.Keys(f.sendersOf(sources)), during)
+}
+
+// HoldAll is Hold for every source.
+func (f *Feed) HoldAll(ctx context.Context, during func()) {
+	f.hold(ctx, slices.Values(f.senders), during)
+}
+
+func (f *Feed) hold(ctx context.Context, senders iter.Seq[*sender], during func()) {
 	f.holding.Lock()
 	defer f.holding.Unlock()
 	var stopped, released sync.WaitGroup
 	done := make(chan struct{})
-	for s := range f.sendersOf(sources) {
+	for s := range senders {
 		stopped.Add(1)
 		released.Go(func() {
 			held := s.hold(ctx)

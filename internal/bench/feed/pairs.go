@@ -38,7 +38,8 @@ func (p Pairs) HasOutage() bool { return p == ADown || p == BDown }
 func (f *Feed) addStandbys() {
 	rng := rand.New(rand.NewPCG(f.cfg.World.Seed, 7))
 	for _, a := range f.senders {
-		b := f.newSender(a.lag, a.own)
+		b := f.newSender(a.lag, a.part)
+		b.queue = worldQueue{f, b}
 		b.sources = a.sources
 		b.skew = rng.Int64N(2*maxSkew+1) - maxSkew
 		a.replica, b.replica = "a", "b"

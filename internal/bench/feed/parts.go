@@ -87,8 +87,8 @@ func (f *Feed) learn(ctx context.Context, store Querier) (own int64, err error) 
 		if index == f.cfg.Part.Index {
 			own = int64(sample.Value)
 		}
-		for i, s := range f.senders {
-			if !s.own && (Part{index, f.cfg.Part.Of}).Owns(i) {
+		for _, s := range f.senders {
+			if !s.own && s.part == index {
 				s.acked.Store(max(s.acked.Load(), int64(sample.Value)-s.lag))
 			}
 		}

@@ -1,5 +1,5 @@
-// Package oracle answers PromQL with Prometheus' own engine over a world's samples, which it computes as they are
-// read. It stores nothing, and shares no code with Tidemark's read path.
+// Package oracle answers PromQL with Prometheus' own engine over a world's or an estate's samples, which it computes
+// as they are read. It stores nothing, and shares no code with Tidemark's read path.
 package oracle
 
 import (
@@ -39,7 +39,7 @@ func Parse(query string) (parser.Expr, error) {
 }
 
 // Eval evaluates a query from start to end, and calls each for every point of the result.
-func (d Data) Eval(ctx context.Context, query string, start, end, step int64, each func(promql.Sample)) error {
+func Eval(ctx context.Context, d storage.Queryable, query string, start, end, step int64, each func(promql.Sample)) error {
 	engine := promql.NewEngine(promql.EngineOpts{
 		MaxSamples: math.MaxInt32, Timeout: time.Hour, LookbackDelta: Lookback,
 		EnableAtModifier: true, EnableNegativeOffset: true,
@@ -108,15 +108,19 @@ func (q querier) Select(_ context.Context, sorted bool, hints *storage.SelectHin
 			}
 		}
 	}
-	if sorted {
-		slices.SortFunc(set.rest, func(a, b *series) int { return labels.Compare(a.labels, b.labels) })
-	}
-	return set
+	return set.inOrder(sorted)
 }
 
 type seriesSet struct {
-	current *series
-	rest    []*series
+	current storage.Series
+	rest    []storage.Series
+}
+
+func (s *seriesSet) inOrder(sorted bool) *seriesSet {
+	if sorted {
+		slices.SortFunc(s.rest, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	}
+	return s
 }
 
 func (s *seriesSet) Next() bool {

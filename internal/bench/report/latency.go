@@ -82,6 +82,14 @@ func (l *Latency) Millis(q float64) (ms float64, failed bool) {
 	return max(ms, float64(client.Timeout.Milliseconds())), true
 }
 
+// totalMillis returns the sum of the successes' waits.
+func (l *Latency) totalMillis() (ms float64) {
+	for i, n := range l.Buckets {
+		ms += float64(n) * math.Pow(bucketRatio, float64(i)) / 1000
+	}
+	return ms
+}
+
 // Share returns the share of all requests that a path answered.
 func (l *Latency) Share(path string) float64 {
 	return float64(l.Paths[path]) / float64(max(1, l.Count))

@@ -41,6 +41,11 @@ const (
 // Setup is what all parts of a run share.
 type Setup struct {
 	world.Config
+	// Workload is "" for Harborline's. Slice is an estate's, and Rollout when a third of its pods begin to be replaced.
+	Workload string `json:"workload,omitempty"`
+	Slice    string `json:"slice,omitempty"`
+	Rollout  int64  `json:"rollout,omitempty"`
+
 	Series    int     `json:"series"`
 	PerMinute float64 `json:"queries_per_minute"`
 	// Origin is the time of the oldest sample, and From and To bound the timed part. All are Unix milliseconds.
@@ -115,9 +120,12 @@ type Slow struct {
 type Check struct {
 	Answers int `json:"answers"`
 	// Edge answers were compared up to their newest acknowledged sample. Empty ones had no point to compare.
-	Edge      int            `json:"at_live_edge"`
-	Empty     int            `json:"empty"`
-	Paths     map[string]int `json:"paths,omitempty"`
+	Edge  int            `json:"at_live_edge"`
+	Empty int            `json:"empty"`
+	Paths map[string]int `json:"paths,omitempty"`
+	// Forms counts the answers by the class and form of their queries.
+	Forms     map[string]int `json:"forms,omitempty"`
+	TooLarge  int            `json:"too_large,omitempty"`
 	Points    int            `json:"points"`
 	Steps     int            `json:"steps"`
 	Unsettled int            `json:"unsettled_steps"`
@@ -150,7 +158,7 @@ const SelfRole = "benchmark"
 // New returns an empty report of one part.
 func New(setup Setup, part int) *Report {
 	return &Report{
-		Version: Version, Setup: setup, Parts: []int{part}, Check: Check{Paths: map[string]int{}},
+		Version: Version, Setup: setup, Parts: []int{part}, Check: Check{Paths: map[string]int{}, Forms: map[string]int{}},
 		Classes: map[string]*Latency{}, Shapes: map[string]*Latency{}, Errors: map[string]int{},
 		Timeline: map[string]map[int]*Latency{}, Stages: Stages{}, Nodes: Stages{},
 	}
@@ -284,7 +292,9 @@ func (c *Check) merge(o Check) {
 	c.Points = c.Points + o.Points
 	c.Steps = c.Steps + o.Steps
 	c.Unsettled = c.Unsettled + o.Unsettled
+	c.TooLarge += o.TooLarge
 	addCounts(c.Paths, o.Paths)
+	addCounts(c.Forms, o.Forms)
 	for _, m := range o.Mismatches {
 		c.AddMismatch(m)
 	}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -18,6 +19,9 @@ const slowestPrinted = 10
 func (r *Report) Print(out io.Writer) {
 	s := r.Setup
 	fmt.Fprintf(out, "\nScale %g, seed %d: %d series, %.0f s timed, %d of %d parts\n", s.Scale, s.Seed, s.Series, s.Seconds(), len(r.Parts), s.Of)
+	if s.Workload != "" {
+		fmt.Fprintf(out, "Workload: %s, %s\n", s.Workload, cmp.Or(s.Slice, "all metrics"))
+	}
 	if s.Pairs != "" {
 		fmt.Fprintf(out, "Pairs: %s\n", s.Pairs)
 	}
@@ -32,6 +36,7 @@ func (r *Report) Print(out io.Writer) {
 	r.printClasses(out)
 	r.printUsage(out)
 	r.printStages(out)
+	r.printCostliest(out)
 	r.printSlowest(out)
 	r.Ramp.print(out)
 	for _, message := range slices.Sorted(maps.Keys(r.Errors)) {
@@ -40,6 +45,9 @@ func (r *Report) Print(out io.Writer) {
 	c := r.Check
 	fmt.Fprintf(out, "Check: %d of %d answers differ (%d at the live edge, %d from summaries, %d empty); %d points on %d steps, %d steps unsettled\n",
 		c.Wrong, c.Answers, c.Edge, c.Paths["summary"], c.Empty, c.Points, c.Steps, c.Unsettled)
+	if len(c.Forms) > 0 {
+		fmt.Fprintf(out, "They are of %d forms. %d more were too large to compare\n", len(c.Forms), c.TooLarge)
+	}
 	for _, m := range c.Mismatches[:min(5, len(c.Mismatches))] {
 		fmt.Fprintf(out, "  %s, %s %s\n    %s\n", m.Query.Expr, extent(m.Query), m.Path, m.Difference)
 	}
@@ -120,6 +128,21 @@ func (r *Report) printUsage(out io.Writer) {
 
 func (r *Report) bytesPerSample() float64 {
 	return float64(r.DiskBytes) / float64(max(1, r.Writes.Stored))
+}
+
+// printCostliest lists the shapes for which queries waited longest in all. A cheap rule that is asked often can lead.
+func (r *Report) printCostliest(out io.Writer) {
+	names := slices.SortedFunc(maps.Keys(r.Shapes), func(a, b string) int {
+		return cmp.Compare(r.Shapes[b].totalMillis(), r.Shapes[a].totalMillis())
+	})
+	table(out, func(w io.Writer) {
+		fmt.Fprintln(w, "most waiting\tcount\tfailed\tp50\tp99\tsummary\twaiting at once")
+		for _, name := range names[:min(slowestPrinted, len(names))] {
+			l := r.Shapes[name]
+			fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%s\t%.0f%%\t%.2f\n", name, l.Count, l.Failed, l.Percentile(0.5), l.Percentile(0.99),
+				100*l.Share("summary"), l.totalMillis()/1000/r.Setup.Seconds())
+		}
+	})
 }
 
 func (r *Report) printSlowest(out io.Writer) {

@@ -38,7 +38,7 @@ func (s *Session) ramp(ctx context.Context) {
 		return
 	}
 	steps := report.Ramp{s.timedStep()}
-	rng := rand.New(rand.NewPCG(s.World.Seed, 7))
+	rng := rand.New(rand.NewPCG(s.cfg.World.Seed, 7))
 	for range s.cfg.Ramp.Steps {
 		if ctx.Err() != nil {
 			return
@@ -100,7 +100,7 @@ func (s *Session) step(ctx context.Context, perMinute float64, rng *rand.Rand) r
 	for ; client.SleepUntil(ctx, e.At) || e.At.Before(t.to); e = s.schedule.Next() {
 		for _, r := range e.Requests {
 			at, checked := e.At, r.Class != traffic.Lookup && rng.Float64() < chance
-			running.Go(func() { t.send(ctx, at, r.Query, checked) })
+			running.Go(func() { t.send(ctx, at, r, checked) })
 		}
 	}
 	running.Wait()
@@ -117,10 +117,10 @@ type trial struct {
 	step     report.Step // guarded by the session's lock
 }
 
-func (t *trial) send(ctx context.Context, at time.Time, q client.Query, checked bool) {
+func (t *trial) send(ctx context.Context, at time.Time, r traffic.Request, checked bool) {
 	delay, answer, err := time.Since(at), client.Answer{}, errTooManyWaiting
 	if t.capacity.TryAcquire(1) {
-		answer, err = t.ask(ctx, q, checked)
+		answer, err = t.ask(ctx, r, checked)
 		t.capacity.Release(1)
 	}
 	wait := time.Since(at)

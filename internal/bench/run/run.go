@@ -19,6 +19,7 @@ import (
 
 	"harborline.example/tidemark/internal/bench/check"
 	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/estate"
 	"harborline.example/tidemark/internal/bench/feed"
 	"harborline.example/tidemark/internal/bench/report"
 	"harborline.example/tidemark/internal/bench/traffic"
@@ -28,8 +29,13 @@ import (
 
 // Config describes a run.
 type Config struct {
-	World  world.Config
-	Target client.Config
+	// Workload is "" for Harborline's, or Estate, which takes only the seed and the scale from World.
+	Workload string
+	// Slice is as in estate.Config. Rollout replaces a third of an estate's pods when the timed part begins.
+	Slice   string
+	Rollout bool
+	World   world.Config
+	Target  client.Config
 	// V2 chooses remote write 2.0.
 	V2 bool
 	// Pairs gives every sender two replicas. One that goes down does so when the timed part begins.
@@ -93,6 +99,10 @@ func (cfg *Config) validate() error {
 		return errors.New("only one of this run and the one to resume has pairs")
 	case cfg.Resume != nil && cfg.Resume.Setup.Config != cfg.World:
 		return fmt.Errorf("the run to resume had other data: %+v", cfg.Resume.Setup.Config)
+	case cfg.Resume != nil && (cfg.Resume.Setup.Workload != cfg.Workload || cfg.Resume.Setup.Slice != cfg.Slice):
+		return fmt.Errorf("the run to resume had the workload %q and the slice %q", cfg.Resume.Setup.Workload, cfg.Resume.Setup.Slice)
+	case cfg.Resume != nil && cfg.Resume.Setup.Rollout != 0 && cfg.Rollout:
+		return errors.New("the run to resume had a rollout, and a store can have only one")
 	case cfg.Resume != nil && len(cfg.Resume.Parts) != cfg.Resume.Setup.Of && !cfg.resumesOwnPart():
 		return errors.New("the report to resume is neither a whole run's nor this part's: merge the parts first")
 	}
@@ -130,7 +140,7 @@ func (s *Session) live(ctx context.Context) error {
 	group.Go(func() error { return s.Feed.Live(writing) })
 	group.Go(func() error {
 		if hidden := s.Feed.Confer(writing, s.Client); hidden != nil {
-			s.recordVerdict(check.Record{}, check.Verdict{Mismatch: hidden.Error()})
+			s.recordVerdict(record{}, check.Verdict{Mismatch: hidden.Error()})
 		}
 		return nil
 	})
@@ -145,7 +155,7 @@ func newSession(cfg Config) (*Session, error) {
 	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
-	w, err := world.New(cfg.World)
+	w, err := newWorkload(&cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +164,7 @@ func newSession(cfg Config) (*Session, error) {
 		return nil, err
 	}
 	if cfg.PerMinute == 0 {
-		cfg.PerMinute = traffic.FullRate * w.Scale
+		cfg.PerMinute = w.perMinute
 	}
 	if cfg.Progress == nil {
 		cfg.Progress = io.Discard
@@ -163,27 +173,31 @@ func newSession(cfg Config) (*Session, error) {
 	if start.IsZero() {
 		start = time.Now()
 	}
-	s := &Session{World: w, Client: c, cfg: cfg}
+	s := &Session{World: w.world, Client: c, workload: w, cfg: cfg, latest: map[string]traffic.Request{}}
 	setup := report.Setup{
-		Config: w.Config, Series: w.Series, PerMinute: cfg.PerMinute, Pairs: string(cfg.Pairs),
+		Config: cfg.World, Workload: cfg.Workload, Slice: cfg.Slice, Series: w.series, PerMinute: cfg.PerMinute, Pairs: string(cfg.Pairs),
 		Origin: start.Add(-cfg.History - cfg.Past).UnixMilli(), Of: max(1, cfg.Part.Of),
 	}
 	if cfg.Past > 0 {
-		if setup.Past, err = w.NewPast(start.Add(-cfg.History), cfg.PastEvery, cfg.PastMetric); err != nil {
+		if setup.Past, err = w.world.NewPast(start.Add(-cfg.History), cfg.PastEvery, cfg.PastMetric); err != nil {
 			return nil, err
 		}
 	}
 	var earlier report.Writes
 	if cfg.Resume != nil {
 		setup.Origin, setup.Past, earlier = cfg.Resume.Setup.Origin, cfg.Resume.Setup.Past, cfg.Resume.Writes
+		setup.Rollout = cfg.Resume.Setup.Rollout
+	}
+	if setup.Rollout != 0 {
+		w.estate.RollOut(time.UnixMilli(setup.Rollout))
 	}
 	s.report = report.New(setup, cfg.Part.Index+1)
 	if cfg.Part.Index == 0 || cfg.resumesOwnPart() {
 		s.report.Writes.Stored = earlier.Stored
 	}
-	s.Checker = check.Checker{World: w, Origin: setup.Origin, Past: setup.Past, Retention: cfg.Retention}
+	s.Checker = check.Checker{World: w.world, Estate: w.estate, Origin: setup.Origin, Past: setup.Past, Retention: cfg.Retention}
 	s.Feed = feed.New(feed.Config{
-		World: w, Receiver: c, V2: cfg.V2, Pairs: cfg.Pairs, Part: cfg.Part, SenderSources: cfg.SenderSources,
+		World: w.world, Estate: w.estate, Receiver: c, V2: cfg.V2, Pairs: cfg.Pairs, Part: cfg.Part, SenderSources: cfg.SenderSources,
 		Origin: setup.Origin, Past: setup.Past, Loaded: earlier.Loaded, OnAck: s.recordAck,
 	})
 	return s, nil
@@ -192,7 +206,10 @@ func newSession(cfg Config) (*Session, error) {
 // load makes sure that the store holds nothing older than the origin, and writes the history.
 func (s *Session) load(ctx context.Context) error {
 	origin := s.Checker.Origin
-	older := client.Query{Expr: `count(count_over_time(up{job="node-exporter",node="rotterdam-node-0000"}[26h]))`, End: origin - 1}
+	older := client.Query{Expr: "count(count_over_time(" + s.witness + "[26h]))", End: origin - 1}
+	if s.estate != nil {
+		older.End -= estate.MaxDelay
+	}
 	answer, err := s.Client.Query(ctx, older, true)
 	if err != nil {
 		return fmt.Errorf("first query: %w", err)
@@ -200,7 +217,7 @@ func (s *Session) load(ctx context.Context) error {
 	if s.cfg.Checks > 0 && bytes.Contains(answer.Body, []byte(`"value"`)) {
 		return errors.New("the store holds samples of an earlier run, which the check would not expect: empty it, or resume that run")
 	}
-	s.logf("%d series of %d metrics on %d sources", s.World.Series, len(s.World.Names()), len(s.World.Sources))
+	s.logf("%s", s.description)
 	began := time.Now()
 	err = s.Feed.Load(ctx, func(reached int64) {
 		s.logf("history: %v loaded, %d samples, %.2f million a second",
@@ -231,6 +248,9 @@ func (s *Session) measure(ctx context.Context) error {
 	from := start.Add(s.cfg.Warmup)
 	s.setTimed(from, from.Add(s.cfg.Duration))
 	s.Feed.ScheduleOutage(from)
+	if s.cfg.Rollout {
+		s.rollOut(from)
+	}
 	s.logf("queries start at %s; warm-up %v, then %v timed", start.Format(time.TimeOnly), s.cfg.Warmup, s.cfg.Duration)
 
 	timed, stop := context.WithDeadline(ctx, from.Add(s.cfg.Duration))

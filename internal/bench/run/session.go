@@ -2,7 +2,6 @@ package run
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -16,22 +15,32 @@ import (
 
 // Session is a run in progress. Its methods are safe for concurrent use.
 type Session struct {
+	// World is nil in a run of an estate.
 	World   *world.World
 	Client  *client.Client
 	Feed    *feed.Feed
 	Checker check.Checker
 
+	workload
 	cfg      Config
 	schedule *traffic.Schedule // play's, and after it the ramp's
 
 	mu      sync.Mutex
 	report  *report.Report
-	records []check.Record
+	records []record
+	// latest has a recent request of each form of an estate.
+	latest map[string]traffic.Request
 	// recent is a ring of the latest scheduled queries, which probes ask again. sent counts all that entered it.
 	recent [1024]client.Query
 	sent   int
 	// writesCounted is set once the writes still missing from the timed part have been counted as failed.
 	writesCounted bool
+}
+
+// record is an answer that waits for its check.
+type record struct {
+	check.Record
+	request traffic.Request
 }
 
 // Outcome is how one query went.
@@ -56,7 +65,7 @@ func (s *Session) Send(ctx context.Context, at time.Time, r traffic.Request, che
 
 func (s *Session) send(ctx context.Context, o Outcome, checked bool) Outcome {
 	delay := time.Since(o.At)
-	o.Answer, o.Err = s.ask(ctx, o.Query, checked)
+	o.Answer, o.Err = s.ask(ctx, o.Request, checked)
 	o.Wait = time.Since(o.At)
 	return s.count(o, delay)
 }
@@ -82,7 +91,7 @@ func (s *Session) count(o Outcome, delay time.Duration) Outcome {
 			r.Add(class, o.At, o.Wait, o.Answer.Path, o.Err != nil)
 		}
 		shape := o.Form + ", " + o.Scope
-		r.Shape(string(o.Class)+": "+shape).Add(o.Wait, o.Answer.Path, o.Err != nil)
+		r.Shape(formOf(o.Request)).Add(o.Wait, o.Answer.Path, o.Err != nil)
 		r.Class(report.SendDelay).Add(delay, "", false)
 		r.AddSlow(report.Slow{
 			Millis: float64(o.Wait.Microseconds()) / 1000, Class: string(o.Class), Shape: shape,
@@ -95,23 +104,30 @@ func (s *Session) count(o Outcome, delay time.Duration) Outcome {
 	return o
 }
 
-func (s *Session) ask(ctx context.Context, q client.Query, checked bool) (client.Answer, error) {
+func (s *Session) ask(ctx context.Context, r traffic.Request, checked bool) (client.Answer, error) {
 	if !checked {
-		return s.Client.Query(ctx, q, false)
+		return s.Client.Query(ctx, r.Query, false)
 	}
-	record, err := check.Ask(ctx, s.Client, s.Feed, q)
+	asked, err := check.Ask(ctx, s.Client, s.Feed, r.Query)
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.records = append(s.records, record)
+		s.records = append(s.records, record{asked, r})
 	}
-	return record.Answer, err
+	return asked.Answer, err
 }
 
 func (s *Session) setTimed(from, to time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.report.Setup.From, s.report.Setup.To = from.UnixMilli(), to.UnixMilli()
+}
+
+func (s *Session) rollOut(at time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.Setup.Rollout = at.UnixMilli()
+	s.estate.RollOut(at)
 }
 
 // whileTimed lets record change the report if at lies in the timed part.
@@ -166,11 +182,9 @@ func (s *Session) awaitWrites(ctx context.Context) {
 // play sends this part's share of the schedule until timed ends, and waits for the answers.
 func (s *Session) play(ctx, timed context.Context, start time.Time) {
 	s.schedule = traffic.New(traffic.Config{
-		World: s.World, Seed: s.World.Seed + s.cfg.TrafficSeed, Start: start, PerMinute: s.cfg.PerMinute, NoAlerts: s.cfg.Rules > 0,
+		World: s.World, Estate: s.estate, Seed: s.cfg.World.Seed + s.cfg.TrafficSeed, Start: start, PerMinute: s.cfg.PerMinute, NoAlerts: s.cfg.Rules > 0,
 	})
-	rng := rand.New(rand.NewPCG(s.World.Seed, 4))
-	// Probes make a third of the checks.
-	chance := float64(s.cfg.Checks) / 2 / (s.cfg.PerMinute * (s.cfg.Warmup + s.cfg.Duration).Minutes())
+	isChecked := s.sampler()
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for i := 0; ; i++ {
@@ -180,8 +194,7 @@ func (s *Session) play(ctx, timed context.Context, start time.Time) {
 		}
 		checked := make([]bool, len(e.Requests))
 		for j, r := range e.Requests {
-			// Ad hoc queries are few, but each is different.
-			checked[j] = (r.Class != traffic.Lookup && rng.Float64() < chance) || (r.Class == traffic.AdHoc && rng.Float64() < 2.5*chance)
+			checked[j] = isChecked(e.At, r)
 		}
 		if !client.SleepUntil(timed, e.At) {
 			return
@@ -203,7 +216,7 @@ func (s *Session) sendEvent(ctx context.Context, e traffic.Event, checked []bool
 	for _, o := range outcomes {
 		slowest, failed = max(slowest, o.Wait), failed || o.Err != nil
 		if o.Class != traffic.Lookup {
-			s.remember(o.Query)
+			s.remember(o.Request)
 		}
 		if s.cfg.OnOutcome != nil {
 			s.cfg.OnOutcome(o)

@@ -4,28 +4,38 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/bench/check"
 	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/estate"
 	"harborline.example/tidemark/internal/bench/report"
+	"harborline.example/tidemark/internal/bench/traffic"
 	"harborline.example/tidemark/internal/bench/world"
 )
 
 // narrowShare is the share of all senders that a probe may hold back while the run is being timed.
 const narrowShare = 0.05
 
-func (s *Session) remember(q client.Query) {
+func (s *Session) remember(r traffic.Request) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent[s.sent%len(s.recent)] = q
+	s.recent[s.sent%len(s.recent)] = r.Query
 	s.sent++
+	if s.estate != nil {
+		s.latest[formOf(r)] = r
+	}
 }
 
-// probe makes a sixth of the checks, evenly spread until timed ends, with queries on few sources.
+// probe makes a sixth of the checks, evenly spread until timed ends, with queries on few sources. An estate needs
+// none, since few of its narrow queries meet a sample in flight.
 func (s *Session) probe(ctx, timed context.Context, start time.Time) {
+	if s.estate != nil {
+		return
+	}
 	probes := s.cfg.Checks / 6 / max(1, s.cfg.Part.Of)
 	rng := rand.New(rand.NewPCG(s.World.Seed, 5))
 	for i := range probes {
@@ -33,24 +43,33 @@ func (s *Session) probe(ctx, timed context.Context, start time.Time) {
 			return
 		}
 		if q, sources, ok := s.choose(rng, true); ok {
-			s.Feed.Hold(timed, sources, func() { s.askAtEdge(ctx, q) })
+			s.Feed.Hold(timed, sources, func() { s.askAgain(ctx, traffic.Request{Query: q}, time.Now().UnixMilli()) })
 		}
 	}
 }
 
-// probeWide makes another sixth of the checks after the timed part, when holding back every sender disturbs nothing.
+// probeWide makes more checks after the timed part, when holding back every sender disturbs nothing. A part cannot hold
+// back the others, so it asks about a time up to which all have written.
 func (s *Session) probeWide(ctx context.Context) {
 	const perHold = 8
-	rng := rand.New(rand.NewPCG(s.World.Seed, 6))
-	deadline := time.Now().Add(20 * time.Second)
-	for left := s.cfg.Checks / 6; left > 0 && s.cfg.Part.Of <= 1 && time.Now().Before(deadline); left -= perHold {
-		s.Feed.Hold(ctx, s.World.Sources, func() {
-			for range min(left, perHold) {
-				if q, _, ok := s.choose(rng, false); ok && time.Now().Before(deadline) {
-					s.askAtEdge(ctx, q)
-				}
+	probes, limit := s.closingProbes()
+	deadline := time.Now().Add(limit)
+	askAll := func(batch []traffic.Request, end func(client.Query) int64) {
+		for _, r := range batch {
+			if time.Now().Before(deadline) {
+				s.askAgain(ctx, r, end(r.Query))
 			}
-		})
+		}
+	}
+	if s.cfg.Part.Of > 1 {
+		askAll(probes, func(q client.Query) int64 { return s.Feed.Acked().Oldest() - estate.MaxDelay - q.Step })
+		return
+	}
+	for batch := range slices.Chunk(probes, perHold) {
+		if time.Now().After(deadline) {
+			return
+		}
+		s.Feed.HoldAll(ctx, func() { askAll(batch, func(client.Query) int64 { return time.Now().UnixMilli() }) })
 		client.SleepUntil(ctx, time.Now().Add(300*time.Millisecond))
 	}
 }
@@ -72,15 +91,10 @@ func (s *Session) choose(rng *rand.Rand, narrow bool) (client.Query, []*world.So
 	return client.Query{}, nil, false
 }
 
-// askAtEdge asks q again so that its last step reads the newest sample: an instant now, or a range up to the next step.
-func (s *Session) askAtEdge(ctx context.Context, q client.Query) {
-	end := time.Now().UnixMilli()
-	if q.Step > 0 {
-		end += q.Step - end%q.Step
-	}
-	q.Start = q.Start + end - q.End
-	q.End = end
-	if _, err := s.ask(ctx, q, true); err != nil {
+// askAgain asks for a checked answer whose last step reads the samples up to a time.
+func (s *Session) askAgain(ctx context.Context, r traffic.Request, end int64) {
+	r.Query = endingAt(r.Query, end)
+	if _, err := s.ask(ctx, r, true); err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.report.AddError("probe: "+err.Error(), 1)
@@ -94,7 +108,7 @@ func (s *Session) verify(ctx context.Context) error {
 	group.SetLimit(min(8, runtime.GOMAXPROCS(0))) // a wide query takes the engine a gigabyte or more
 	for _, record := range s.records {
 		group.Go(func() error {
-			verdict, err := s.Checker.Check(ctx, record)
+			verdict, err := s.Checker.Check(ctx, record.Record)
 			if err == nil {
 				s.recordVerdict(record, verdict)
 			}
@@ -104,17 +118,23 @@ func (s *Session) verify(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *Session) recordVerdict(record check.Record, v check.Verdict) {
+func (s *Session) recordVerdict(record record, v check.Verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := &s.report.Check
 	c.Points = c.Points + v.Points
 	c.Steps = c.Steps + v.Steps
 	c.Unsettled = c.Unsettled + v.Unsettled
+	if v.TooLarge {
+		c.TooLarge++
+	}
 	if v.Steps == 0 && v.Mismatch == "" {
 		return
 	}
 	c.Answers++
+	if s.estate != nil {
+		c.Forms[formOf(record.request)]++
+	}
 	if record.Answer.Path != "" {
 		c.Paths[record.Answer.Path]++
 	}

@@ -1,22 +1,20 @@
 package traffic
 
 import (
-	"fmt"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"time"
-
-	"harborline.example/tidemark/internal/bench/client"
 )
 
 type dashboard struct {
-	uid     string
-	scope   scope
-	panels  []panel
-	span    time.Duration
-	refresh time.Duration // 0 is off
-	dead    bool
+	uid string
+	// variables returns the values that a viewer picks at a moment, and lookup, if set, fills the list to pick from.
+	variables func(rng *rand.Rand, now int64) *strings.Replacer
+	lookup    Request
+	panels    []panel
+	span      time.Duration
+	refresh   time.Duration // 0 is off
+	dead      bool
 }
 
 type panel struct {
@@ -26,31 +24,14 @@ type panel struct {
 	width float64
 }
 
-// newDashboard draws the dashboard of a popularity rank. What it looks at, how far back and how often follow from the
-// rank and not from the seed: the first few ranks get so many of the views that seeds would otherwise not be comparable.
-func (s *Schedule) newDashboard(rank int) *dashboard {
+// newView returns a dashboard without panels, whose range and refresh are those of a popularity rank.
+func newView(rank int) *dashboard {
 	const m, h = time.Minute, time.Hour
-	levels := []level{
-		oneService, oneHost, onePod, oneService, oneNamespace, onePod, allPods, oneService, oneHost, oneService,
-		onePod, oneService, oneHost, oneNamespace, oneService, onePod, allHosts, oneService, oneHost, onePod,
-	}
 	spans := []time.Duration{h, h, 5 * m, h, 30 * m, 5 * m, h, 24 * h, h, 6 * h, 5 * m, h, 15 * m}
 	refreshes := []time.Duration{30 * time.Second, m, 10 * time.Second, m, 10 * time.Second, 0, m, 10 * time.Second, m, 10 * time.Second, 15 * time.Second}
-	s.born++
-	d := &dashboard{
-		uid:   fmt.Sprintf("harborline-%d", s.born),
-		scope: newScope(s.rng, s.world, levels[rank%len(levels)]),
-		span:  spans[rank%len(spans)], refresh: refreshes[rank%len(refreshes)],
-	}
+	d := &dashboard{span: spans[rank%len(spans)], refresh: refreshes[rank%len(refreshes)]}
 	if d.span > h && d.refresh != 0 {
 		d.refresh = m
-	}
-	for range min(80, max(4, int(17*math.Exp(0.55*s.rng.NormFloat64())))) {
-		d.panels = append(d.panels, panel{
-			expression: compose(s.rng, s.grammar, d.scope, false),
-			instant:    s.rng.IntN(100) < 9,
-			width:      oneOf(s.rng, 1.0/3, 0.5, 0.5, 1),
-		})
 	}
 	return d
 }
@@ -71,7 +52,7 @@ const meanVisit = 10 * time.Minute
 
 func newViewer(rng *rand.Rand, d *dashboard, now time.Time) *viewer {
 	v := &viewer{
-		dashboard: d, variables: d.scope.variables(rng, now.UnixMilli()), span: d.span,
+		dashboard: d, variables: d.variables(rng, now.UnixMilli()), span: d.span,
 		pixels: oneOf(rng, 1400.0, 1850, 1850, 2500), loads: 1, every: time.Minute,
 	}
 	if rng.IntN(100) < 15 {
@@ -101,11 +82,12 @@ func (v *viewer) load(now time.Time) Event {
 		r.Query.Dashboard = d.uid
 		e.Requests = append(e.Requests, r)
 	}
-	if e.First && d.scope.single() {
-		e.Requests = append(e.Requests, Request{Class: Lookup, Form: "variable", Scope: oneService.String(), Query: client.Query{
-			Label: d.scope.groups[0], Expr: fmt.Sprintf(`up{job=%q}`, d.scope.service.Name),
-			Start: now.Add(-v.span).UnixMilli(), End: now.UnixMilli(), Dashboard: d.uid,
-		}})
+	if e.First && d.lookup.Query.Label != "" {
+		r := d.lookup
+		r.Query.Start = now.Add(-v.span).UnixMilli()
+		r.Query.End = now.UnixMilli()
+		r.Query.Dashboard = d.uid
+		e.Requests = append(e.Requests, r)
 	}
 	v.loaded = true
 	v.loads--

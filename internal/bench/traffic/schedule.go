@@ -1,4 +1,4 @@
-// Package traffic decides which queries Harborline sends, and when: dashboards with viewers who come and go, alert
+// Package traffic decides which queries a company sends, and when: dashboards with viewers who come and go, alert
 // rules, and ad hoc queries that never repeat.
 //
 // A Schedule follows from the world, the rate and the start time alone, never from the answers. That makes a run open
@@ -7,25 +7,40 @@ package traffic
 
 import (
 	"container/heap"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/estate"
 	"harborline.example/tidemark/internal/bench/world"
 )
 
-// FullRate is the number of queries a minute at scale 1.
-const FullRate = 40_000
-
+// The queries a minute at scale 1, of a world and of an estate.
 const (
-	queriesPerDashboard = 20 // a minute: full load has 2,000 dashboards
-	adHocShare          = 0.07
-	alertShare          = 0.13
-	// dashboardLife is the mean time for which a dashboard exists: one in a hundred is replaced every minute.
-	dashboardLife = 100 * time.Minute
+	FullRate   = 40_000
+	EstateRate = 120_000
 )
+
+// dashboardLife is the mean time for which a dashboard exists: one in a hundred is replaced every minute.
+const dashboardLife = 100 * time.Minute
+
+// library writes one company's queries. A query with no text is not sent.
+type library interface {
+	// newDashboard draws the dashboard of a popularity rank. Its kind, range and refresh follow from the rank and not from
+	// the seed: the first few ranks get so many of the views that seeds would otherwise not be comparable.
+	newDashboard(rank int) *dashboard
+	newRule() expression
+	// adHoc is what someone types during an incident.
+	adHoc(now time.Time) Request
+	// reword has the last word on every text.
+	reword(text string) string
+}
+
+// mix divides a rate of queries. Panels have the share that is left.
+type mix struct{ queriesPerDashboard, adHoc, alerts float64 }
 
 // Class is a kind of request.
 type Class string
@@ -57,9 +72,9 @@ type Event struct {
 
 // Schedule is an endless sequence of events. It is not safe for concurrent use.
 type Schedule struct {
-	world    *world.World
+	library  library
+	mix      mix
 	rng      *rand.Rand
-	grammar  []form
 	agenda   agenda
 	haste    time.Duration
 	noAlerts bool
@@ -71,15 +86,16 @@ type Schedule struct {
 	viewers               []*viewer // those present
 	rules                 []*rule   // oldest first
 	ruleRate              float64
-	changes               int             // of the rate
-	asked                 map[string]bool // ad hoc texts
+	changes               int // of the rate
 }
 
 // Config describes a schedule.
 type Config struct {
-	World *world.World
-	Seed  uint64
-	Start time.Time
+	// Estate, if set, is asked about in place of World.
+	Estate *estate.Estate
+	World  *world.World
+	Seed   uint64
+	Start  time.Time
 	// PerMinute is the rate of queries, and must be positive. The numbers of dashboards, viewers and rules follow from it.
 	PerMinute float64
 	// Haste, if above 1, makes everything happen so many times sooner: refreshes, visits and births.
@@ -90,9 +106,13 @@ type Config struct {
 
 // New returns a schedule.
 func New(cfg Config) *Schedule {
-	s := &Schedule{
-		world: cfg.World, rng: rand.New(rand.NewPCG(cfg.Seed, 3)), grammar: forms(), asked: map[string]bool{},
-		haste: time.Duration(max(1, cfg.Haste)), noAlerts: cfg.NoAlerts,
+	s := &Schedule{rng: rand.New(rand.NewPCG(cfg.Seed, 3)), haste: time.Duration(max(1, cfg.Haste)), noAlerts: cfg.NoAlerts}
+	if cfg.Estate != nil {
+		s.library = newStock(cfg.Estate, s.rng)
+		s.mix = mix{queriesPerDashboard: EstateRate / 4000, adHoc: 2000.0 / EstateRate, alerts: 100_000.0 / EstateRate}
+	} else {
+		s.library = &harborline{world: cfg.World, rng: s.rng, grammar: forms(), asked: map[string]bool{}}
+		s.mix = mix{queriesPerDashboard: FullRate / 2000, adHoc: 0.07, alerts: 0.13}
 	}
 	s.SetRate(cfg.Start, cfg.PerMinute)
 	return s
@@ -102,23 +122,25 @@ func New(cfg Config) *Schedule {
 // removed until there are as many as a new schedule would have. The others carry on.
 func (s *Schedule) SetRate(now time.Time, perMinute float64) {
 	s.changes++
-	dashboards := max(4, int(perMinute/queriesPerDashboard))
+	dashboards := max(4, int(perMinute/s.mix.queriesPerDashboard))
 	for rank := len(s.dashboards); rank < dashboards; rank++ {
 		s.dashboards = append(s.dashboards, s.newDashboard(rank))
 	}
 	s.dashboards = s.dashboards[:dashboards]
-	for s.wantedRate = perMinute * (1 - adHocShare - alertShare); s.panelRate > s.wantedRate && len(s.viewers) > 0; {
+	for s.wantedRate = perMinute * (1 - s.mix.adHoc - s.mix.alerts); s.panelRate > s.wantedRate && len(s.viewers) > 0; {
 		s.dismiss(s.viewers[len(s.viewers)-1])
 	}
 	s.admitViewers(now, true)
-	for s.ruleRate > perMinute*alertShare && len(s.rules) > 0 {
+	for s.ruleRate > perMinute*s.mix.alerts && len(s.rules) > 0 {
 		last := s.rules[len(s.rules)-1]
 		last.gone, s.rules, s.ruleRate = true, s.rules[:len(s.rules)-1], s.ruleRate-1/last.every.Minutes()
 	}
-	for s.ruleRate < perMinute*alertShare {
+	for s.ruleRate < perMinute*s.mix.alerts {
 		s.addRule(now)
 	}
-	s.atRandom(now, perMinute*adHocShare, s.adHoc)
+	s.atRandom(now, perMinute*s.mix.adHoc, func(now time.Time) Event {
+		return Event{At: now, Requests: []Request{s.library.adHoc(now)}}
+	})
 	s.atRandom(now, float64(dashboards)/dashboardLife.Minutes(), s.replaceDashboard)
 }
 
@@ -126,14 +148,23 @@ func (s *Schedule) SetRate(now time.Time, perMinute float64) {
 func (s *Schedule) Next() Event {
 	for {
 		next := heap.Pop(&s.agenda).(task)
-		if e := next.do(next.at); len(e.Requests) > 0 {
+		e := next.do(next.at)
+		e.Requests = slices.DeleteFunc(e.Requests, func(r Request) bool { return r.Query.Expr == "" })
+		if len(e.Requests) > 0 {
 			for i := range e.Requests {
 				q := &e.Requests[i].Query
-				q.Expr, q.Label = s.world.Reword(q.Expr), s.world.Reword(q.Label)
+				q.Expr, q.Label = s.library.reword(q.Expr), s.library.reword(q.Label)
 			}
 			return e
 		}
 	}
+}
+
+func (s *Schedule) newDashboard(rank int) *dashboard {
+	s.born++
+	d := s.library.newDashboard(rank)
+	d.uid = fmt.Sprintf("harborline-%d", s.born)
+	return d
 }
 
 // after does something once d has passed since t.
@@ -212,7 +243,7 @@ type rule struct {
 }
 
 func (s *Schedule) addRule(start time.Time) {
-	r := &rule{expression: compose(s.rng, s.grammar, ruleScope(s.rng, s.world), true), every: oneOf(s.rng, 30*time.Second, time.Minute)}
+	r := &rule{expression: s.library.newRule(), every: oneOf(s.rng, 30*time.Second, time.Minute)}
 	s.rules, s.ruleRate = append(s.rules, r), s.ruleRate+1/r.every.Minutes()
 	var evaluate func(time.Time) Event
 	evaluate = func(now time.Time) Event {
@@ -228,29 +259,6 @@ func (s *Schedule) addRule(start time.Time) {
 		return Event{At: now, Requests: []Request{{Alert, r.form, r.scope, q}}}
 	}
 	s.after(start, s.within(r.every), evaluate)
-}
-
-// adHoc is what someone types during an incident: any scope, a window of their own, and a text never seen before.
-func (s *Schedule) adHoc(now time.Time) Event {
-	for {
-		l := oneOf(s.rng, onePod, onePod, onePod, oneHost, oneHost, oneService, oneService, oneService, oneService,
-			oneService, oneService, oneService, oneService, oneNamespace, oneNamespace, oneNamespace, allHosts, allPods)
-		scope := newScope(s.rng, s.world, l)
-		e := compose(s.rng, s.grammar, scope, false)
-		window := time.Duration(30+s.rng.IntN(570)) * time.Second
-		text := withWindow(scope.variables(s.rng, now.UnixMilli()).Replace(e.text), window)
-		if s.asked[text] {
-			continue
-		}
-		s.asked[text] = true
-		q := Instant(text, now, 0)
-		if s.rng.IntN(100) < 75 {
-			const m, h = time.Minute, time.Hour
-			span := oneOf(s.rng, 5*m, 15*m, 15*m, 30*m, 30*m, h, h, h, h, 3*h)
-			q = Range(text, now, span, Step(span, 1500))
-		}
-		return Event{At: now, Requests: []Request{{AdHoc, e.form, e.scope, q}}}
-	}
 }
 
 type task struct {

@@ -73,7 +73,7 @@ func (s *Source) UsualLabels(generation int64) labels.Labels {
 	if s.life == forever {
 		return labels.FromStrings("cluster", cluster, "instance", node+":9100", "job", s.Service.Name, "node", node)
 	}
-	h := mix(s.key + uint64(generation))
+	h := Mix(s.key + uint64(generation))
 	pod := fmt.Sprintf("%s-%08x-%s", s.Service.Name, uint32(h), strconv.FormatInt(int64(36*36*36*36+s.ID), 36))
 	address := fmt.Sprintf("10.%d.%d.%d:8080", (generation*16+int64(s.ID>>16))&255, s.ID>>8&255, s.ID&255)
 	return labels.FromStrings("cluster", cluster, "instance", address, "job", s.Service.Name,
@@ -83,7 +83,7 @@ func (s *Source) UsualLabels(generation int64) labels.Labels {
 // Time returns when scrape k happens. It lies in [k*Interval, (k+1)*Interval). Three scrapes in ten run a little late.
 func (s *Source) Time(k int64) int64 {
 	t := k*Interval + s.offset
-	if h := mix(s.key ^ uint64(k)); h%10 < 3 {
+	if h := Mix(s.key ^ uint64(k)); h%10 < 3 {
 		t += 1 + int64(h>>32)%maxJitter
 	}
 	return t
@@ -151,7 +151,7 @@ func (r Run) Scrape(k int64) Scrape {
 	swing := s.swing(k)
 	return Scrape{
 		Time: s.Time(k), Stale: k == born+s.life,
-		key: s.key + uint64(r.Generation), tick: mix(uint64(k)), swing: swing,
+		key: s.key + uint64(r.Generation), tick: Mix(uint64(k)), swing: swing,
 		work: float64(k-started) + float64(s.period)/20*(swing-s.swing(started)),
 	}
 }
@@ -165,12 +165,12 @@ func (s *Source) swing(k int64) float64 {
 	return -16 * (p - 0.5) * (1 - p)
 }
 
-// mix scrambles the bits of x.
-func mix(x uint64) uint64 {
+// Mix scrambles the bits of x.
+func Mix(x uint64) uint64 {
 	x = (x ^ x>>32) * 0xd6e8feb86659fd93
 	x = (x ^ x>>32) * 0xd6e8feb86659fd93
 	return x ^ x>>32
 }
 
-// unit maps a hash to [0, 1).
-func unit(h uint64) float64 { return float64(int64(h>>11)) / (1 << 53) }
+// Unit maps a hash to [0, 1).
+func Unit(h uint64) float64 { return float64(int64(h>>11)) / (1 << 53) }

@@ -46,8 +46,8 @@ type Template struct {
 
 // draw returns the size of this series on the scrape's source, and fresh random bits for the scrape.
 func (t *Template) draw(sc *Scrape) (size float64, noise uint64) {
-	h := mix(sc.key ^ t.key)
-	return t.size * (0.5 + unit(h)), mix(h ^ sc.tick)
+	h := Mix(sc.key ^ t.key)
+	return t.size * (0.5 + Unit(h)), Mix(h ^ sc.tick)
 }
 
 // Value returns the template's sample in a scrape. A native histogram has a value only when it is stale.
@@ -59,13 +59,13 @@ func (t *Template) Value(sc *Scrape) float64 {
 	// A counter's noise stays below the least work of one scrape, so that it never falls.
 	switch t.Family.Kind {
 	case Counter:
-		return math.Floor(size * (sc.work + 0.59*unit(noise)))
+		return math.Floor(size * (sc.work + 0.59*Unit(noise)))
 	case Seconds:
-		return math.Floor(100*size*(sc.work+0.59*unit(noise))) / 100
+		return math.Floor(100*size*(sc.work+0.59*Unit(noise))) / 100
 	case Level:
-		return math.Floor(size * (1 + 0.25*sc.swing + 0.05*unit(noise)))
+		return math.Floor(size * (1 + 0.25*sc.swing + 0.05*Unit(noise)))
 	case Noisy:
-		return size * (1 + 0.25*sc.swing + 0.2*unit(noise))
+		return size * (1 + 0.25*sc.swing + 0.2*Unit(noise))
 	case Histogram:
 		if t.part == sumPart {
 			return t.sum(sc, size, noise)
