@@ -30,7 +30,8 @@ type Senders struct {
 	HasAlerts bool               // the rule has pending or firing ones
 	Backlog   *Backlog           // the rule's own
 	Silences  []schedule.Silence // of gateways that had senders
-	Looks     *Looks             // the gateway's
+	// Looks is the gateway's. It is nil from level.Grown, where a rule hears of late samples and so need not watch `up` for them.
+	Looks *Looks
 
 	look *look // if Now is the time of one
 }

@@ -12,6 +12,8 @@ import (
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
+// Only level.Mended needs this file, looks.go and CountStopped. Without them it would miss pages: see journal/repair.md.
+
 const standInMetric = "up"
 
 func selectsUp(s ruleset.Selector) bool {
@@ -60,6 +62,9 @@ func (e *Evaluator) standIns(ctx context.Context, g *ruleset.Group, selectors []
 
 // watched returns a copy of a rule that also has the stand-ins of its selectors, as of when senders were held up.
 func (e *Evaluator) watched(ctx context.Context, r *ruleset.Rule, s Senders, heldAt int64) (*ruleset.Rule, error) {
+	if s.Looks == nil {
+		return r, nil
+	}
 	if s.Backlog.wasLive == nil {
 		s.Backlog.wasLive = map[string]bool{}
 	}

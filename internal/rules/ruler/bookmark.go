@@ -5,25 +5,41 @@ import (
 	"math"
 	"slices"
 
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
-// Bookmark is where a Replay has given up on series that stopped with a gateway. Nothing tells whether they have ended, or
-// wait for that gateway. If their samples come after all, through any gateway, the rule replays those times once more.
+// Bookmark is where a Replay began that may have gone on without some samples. If they come after all, through any gateway,
+// the rule replays those times once more.
+//
+// From level.Grown the shards tell of such samples (rewind.go). Before, a rule keeps a bookmark only if series have stopped with
+// a gateway that was given up, and counts those.
 type Bookmark struct {
 	Silence schedule.Silence `json:"silence"`
 	From    *Replay          `json:"from"`  // with only the pending alerts, since the others have been sent
 	Query   uint32           `json:"query"` // as in ruleText. An edited rule did not exist at those times.
-	// Stopped is how many series lacked the samples of the silence at the last look.
+	// Stopped is how many series lacked the samples of the silence at the last look. Only level.Mended uses it.
 	Stopped int   `json:"stopped"`
 	LookAt  int64 `json:"look_at"`
+
+	// The rest needs level.Grown.
+	Cursor   []byte `json:"cursor,omitempty"` // as of LookedAt
+	LookedAt int64  `json:"looked_at,omitempty"`
+	// LateFrom is the oldest sample that has come for a time that was replayed, until the next Replay begins.
+	LateFrom int64 `json:"late_from,omitempty"`
+	// IsOpen says that a silent gateway was given up. Nobody knows when its senders are back, so Silence lasts until a late sample comes.
+	IsOpen bool `json:"is_open,omitempty"`
 }
 
 // keepBookmarks carries a rule's bookmarks through a task, before its Replay moves. It begins a Replay at one whose samples have come.
 func (r *round) keepBookmarks(ctx context.Context, t *task) {
+	if r.rules.level >= level.Grown {
+		r.rewind(ctx, t)
+		return
+	}
 	state := &t.result.State
 	for _, b := range t.state.Bookmarks {
 		if b.Query != t.state.Text.Query || r.now-b.Silence.Since > schedule.MaxBuffered {

@@ -8,10 +8,40 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/suite"
 )
 
 const alertsOnErrors = `{record: n, expr: max(errors)}, {alert: Direct, expr: errors == 2, for: 10s}, {alert: Chained, expr: n == 2}, {alert: Never, expr: errors > 2}`
+
+// scenarioAt is scenario at a feature level.
+func scenarioAt(t *testing.T, l level.Level, rules string, test func(t *testing.T, g *gateway)) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.level = l
+		g := w.start("a", 0, nil)
+		g.load(groupOf("g", rules))
+		test(t, g)
+	})
+}
+
+// atEachLevel runs a scenario with the guesses about senders, and with the shards' word in their place.
+func atEachLevel(t *testing.T, rules string, test func(t *testing.T, g *gateway)) {
+	t.Parallel()
+	for _, l := range []level.Level{level.Mended, level.Grown} {
+		t.Run(fmt.Sprint("level ", l), func(t *testing.T) { scenarioAt(t, l, rules, test) })
+	}
+}
+
+// requireNothingOwed requires that a rule waits for no series. From level.Grown it keeps a bookmark for two hours all the same.
+func (g *gateway) requireNothingOwed(rule string) {
+	for _, b := range g.state(rule).Bookmarks {
+		require.Equal(g.t, level.Grown, g.Level(), rule)
+		require.Zero(g.t, b.LateFrom, rule)
+	}
+}
 
 // firings returns how many of an alert have been sent, by when they began.
 func (w *world) firings(alert string) int {
@@ -38,7 +68,7 @@ func (w *world) bringBacklog(lag time.Duration, highFrom ...time.Duration) {
 }
 
 func TestAFiringBehindAGatewayThatIsSilentForOverAMinuteIsSent(t *testing.T) {
-	scenario(t, "", func(t *testing.T, g *gateway) {
+	atEachLevel(t, "", func(t *testing.T, g *gateway) {
 		g.load(`groups: [{name: g, interval: 1s, rules: [{alert: During, expr: errors == 2}, {alert: After, expr: errors == 3}]}]`)
 		g.sendThrough("b").pause(70 * time.Second)
 		g.send("errors", 1, -69*time.Second, -62*time.Second)
@@ -58,7 +88,7 @@ func TestEachFiringOfASlowBacklogIsSentWithItsOwnTimeAfterALongSilence(t *testin
 		for _, length := range []time.Duration{70 * time.Second, 8 * time.Minute} {
 			for _, fault := range []string{"pause", "restart", "loss"} { // After a loss, the sender is given the other gateway.
 				t.Run(fmt.Sprint(fault, " of ", id, " for ", length), func(t *testing.T) {
-					scenario(t, alertsOnErrors, func(t *testing.T, g *gateway) {
+					atEachLevel(t, alertsOnErrors, func(t *testing.T, g *gateway) {
 						silent := g.sendThrough(id)
 						g = g.gateways[map[string]string{"a": "b", "b": "a"}[id]]
 						if fault == "pause" {
@@ -79,7 +109,7 @@ func TestEachFiringOfASlowBacklogIsSentWithItsOwnTimeAfterALongSilence(t *testin
 								require.True(t, slices.ContainsFunc(g.notices(name), isThatOne), "%s from %s", name, from)
 							}
 							require.Nil(t, g.state(name).Replay, name)
-							require.Empty(t, g.state(name).Bookmarks, name)
+							g.requireNothingOwed(name)
 						}
 						require.Empty(t, g.notices("Never"))
 					})
@@ -90,7 +120,7 @@ func TestEachFiringOfASlowBacklogIsSentWithItsOwnTimeAfterALongSilence(t *testin
 }
 
 func TestASenderThatIsLostWithItsGatewayDelaysNoOthersFiring(t *testing.T) {
-	scenario(t, alertsOnErrors, func(t *testing.T, g *gateway) {
+	atEachLevel(t, alertsOnErrors, func(t *testing.T, g *gateway) {
 		g.scrape(-time.Minute, time.Minute, "__name__", "errors", "owner", "lost")
 		go g.sendThrough("b").kill()
 		time.Sleep(31 * time.Second)
@@ -103,7 +133,7 @@ func TestASenderThatIsLostWithItsGatewayDelaysNoOthersFiring(t *testing.T) {
 		g.send("errors", 1, 5*time.Second, time.Hour)
 		cameAt := time.Now()
 		time.Sleep(5 * time.Minute)
-		require.Empty(t, g.state("Direct").Bookmarks)
+		g.requireNothingOwed("Direct")
 		for _, n := range g.notices("Direct") {
 			require.True(t, n.at.Before(cameAt) || n.resolved(), "the second replay has sent it again")
 		}
@@ -111,7 +141,7 @@ func TestASenderThatIsLostWithItsGatewayDelaysNoOthersFiring(t *testing.T) {
 }
 
 func TestARuleKeepsABookmarkOnlyForSeriesThatHaveStopped(t *testing.T) {
-	scenario(t, `{alert: Stopped, expr: errors > 1}, {alert: GoesOn, expr: load > 1}`, func(t *testing.T, g *gateway) {
+	scenarioAt(t, level.Mended, `{alert: Stopped, expr: errors > 1}, {alert: GoesOn, expr: load > 1}`, func(t *testing.T, g *gateway) {
 		g.send("load", 1, -time.Minute, time.Hour)
 		go g.sendThrough("b").kill()
 		time.Sleep(2 * time.Minute)

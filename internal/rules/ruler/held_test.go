@@ -259,7 +259,7 @@ func TestARuleWhoseSelectorWasEmptyWaitsForTheBacklogOfUp(t *testing.T) {
 		"a silent gateway": func(g *gateway) { g.sendThrough("b").pause(51 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, rules, func(t *testing.T, g *gateway) {
+			atEachLevel(t, rules, func(t *testing.T, g *gateway) {
 				g.send("up", 1, -time.Minute, time.Minute)
 				hold(g)
 				require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("other").Done), 11*time.Second)
@@ -286,7 +286,7 @@ func TestRulesWaitForASendersFirstSeriesOfASelector(t *testing.T) {
 		"a silent gateway": func(g *gateway) { g.sendThrough("b").pause(51 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, `{record: n, expr: max(load)}, {alert: High, expr: load > 1}`, func(t *testing.T, g *gateway) {
+			atEachLevel(t, `{record: n, expr: max(load)}, {alert: High, expr: load > 1}`, func(t *testing.T, g *gateway) {
 				g.sendLoad("steady", 1, -time.Minute, time.Hour)
 				g.send("up", 1, -time.Minute, time.Minute)
 				hold(g)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/level"
 )
 
 func TestTheQueriesOfUpDoNotGrowWithTheRules(t *testing.T) {
@@ -20,7 +21,9 @@ func TestTheQueriesOfUpDoNotGrowWithTheRules(t *testing.T) {
 			t.Parallel()
 			queriesOfUp := func(rules int) (count int) {
 				bubble.Test(t, func(t *testing.T) {
-					g := newWorld(t).start("a", 0, nil)
+					w := newWorld(t)
+					w.level = level.Mended
+					g := w.start("a", 0, nil)
 					var texts []string
 					for i := range rules {
 						texts = append(texts, fmt.Sprintf("{record: n%d, expr: max(load)}", i))
@@ -48,7 +51,7 @@ func TestTheQueriesOfUpDoNotGrowWithTheRules(t *testing.T) {
 }
 
 func TestRulesGoOnAfterAnOutageThoughUpHasTooManySeriesForAGateway(t *testing.T) {
-	scenario(t, `{record: n, expr: max(load)}`, func(t *testing.T, g *gateway) {
+	scenarioAt(t, level.Mended, `{record: n, expr: max(load)}`, func(t *testing.T, g *gateway) {
 		g.send("up", 1, -time.Minute, time.Hour)
 		g.holdUpErrors(time.Minute)
 		g.inflict(faults{tooLarge: `label_replace({__name__="up"}`}, 45*time.Second)
@@ -60,7 +63,7 @@ func TestRulesGoOnAfterAnOutageThoughUpHasTooManySeriesForAGateway(t *testing.T)
 func TestRulesWaitForOneOfManyTargets(t *testing.T) {
 	for _, outage := range []time.Duration{80 * time.Second, 8 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
-			scenario(t, `{record: n, expr: max(load)}`, func(t *testing.T, g *gateway) {
+			scenarioAt(t, level.Mended, `{record: n, expr: max(load)}`, func(t *testing.T, g *gateway) {
 				for _, pod := range []string{"a", "b", "c"} {
 					g.sendOfPod("up", pod, 1, -time.Minute, time.Hour)
 				}

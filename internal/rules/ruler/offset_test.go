@@ -52,7 +52,8 @@ func TestFinalizingKeepsTheTimesOfSamplesAndTheAlerts(t *testing.T) {
 				state := g.state("one")
 				require.EqualValues(t, 15_000, state.Done-state.SampledAt)
 				samples := g.samples("one{}")
-				require.Equal(t, state.SampledAt, samples[len(samples)-1].T)
+				require.GreaterOrEqual(t, samples[len(samples)-1].T, state.SampledAt)
+				require.Less(t, time.Since(time.UnixMilli(state.Done)), time.Duration(rule.Group.Grid.Interval+1000)*time.Millisecond)
 				for i, p := range samples {
 					require.Equal(t, rule.Group.Grid.After(rule.Group.Since)+int64(i)*rule.Group.Grid.Interval, p.T)
 				}

@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // repairedRules have series that late samples change, add and end. Some are chained, within a group and across two.
@@ -72,11 +73,12 @@ func (w *world) lagBehind(r *rand.Rand, pod int, length time.Duration) {
 
 func TestRecordedSamplesEndAsTheQueryGivesThem(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, []uint64{1, 2, 3, 4}, func(t *testing.T, r *rand.Rand) {
+	forSeeds(t, suite.Size([]uint64{1, 2}, []uint64{1, 2, 3, 4, 24, 89}), func(t *testing.T, r *rand.Rand) {
 		const length = 8 * time.Minute
 		ids := []string{"a", "b", "c"}[:1+r.IntN(3)]
 		w := newWorld(t, ids...)
 		w.gateways["a"].loadAsWritten(repairedRules)
+		began := time.Now()
 		var senders sync.WaitGroup
 		for pod := range 3 {
 			own := rand.New(rand.NewPCG(r.Uint64(), 0))
@@ -90,6 +92,10 @@ func TestRecordedSamplesEndAsTheQueryGivesThem(t *testing.T) {
 			cure()
 		}
 		senders.Wait()
+		for w.isAnyBehind() { // Outages in a row make one long wait for the senders, which have ended.
+			require.Less(t, time.Since(began), time.Hour)
+			time.Sleep(10 * time.Second)
+		}
 		time.Sleep(6 * time.Minute)
 
 		groups, err := w.gateways["a"].ruler.Status(t.Context(), "")
@@ -98,6 +104,13 @@ func TestRecordedSamplesEndAsTheQueryGivesThem(t *testing.T) {
 			w.requireTheQuerysAnswers(g.Group)
 		}
 		require.NotEmpty(t, w.revisions)
+	})
+}
+
+func (w *world) isAnyBehind() bool {
+	groups, err := w.gateways["a"].ruler.Status(w.t.Context(), "")
+	return err != nil || slices.ContainsFunc(groups, func(g GroupStatus) bool {
+		return slices.ContainsFunc(g.Rules, func(r *ruleset.Rule) bool { return time.Since(time.UnixMilli(g.State.Of(r).Done)) > time.Minute })
 	})
 }
 

@@ -253,3 +253,20 @@ func TestNoRepairBeforeTheUpgradeIsFinalized(t *testing.T) {
 		require.Zero(t, g.repairQueries())
 	})
 }
+
+func TestEachTimeIsRepairedByTheTextThatRecordedIt(t *testing.T) {
+	scenario(t, `{record: n, expr: "sum(errors) or vector(0)"}, {record: same, expr: "sum(errors) or vector(0)"}`, func(t *testing.T, g *gateway) {
+		time.Sleep(2 * time.Minute)
+		editedAt := time.Now().UnixMilli()
+		g.loadAsWritten(`groups: [{name: g, interval: 7s, rules: [{record: same, expr: "sum(errors) or vector(0)"}, {record: n, expr: "10 * sum(errors) or vector(0)"}]}]`)
+		time.Sleep(2 * time.Minute)
+		g.kill()
+		times := len(g.samples("n{}"))
+		g.send("errors", 1, -5*time.Minute, time.Hour)
+		g.start("b", 0, nil)
+		time.Sleep(time.Minute)
+		require.Equal(t, slices.Repeat([]float64{1}, 12), valuesIn(g.samples("n{}"), repair.Stretch{To: editedAt}))
+		require.Equal(t, slices.Repeat([]float64{10}, times-12), valuesIn(g.samples("n{}")[:times], repair.Stretch{From: editedAt, To: math.MaxInt64}))
+		require.True(t, g.isLive("min_over_time(same[1h]) == 1 and count_over_time(same[1h]) == count_over_time(n[1h])"))
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/rules/eval"
@@ -53,7 +54,7 @@ type round struct {
 	probed     bool  // it has tried whether an outage is over
 	counts     counts
 
-	lookTimedOut bool                      // so the later stages make no look
+	lookTimedOut atomic.Bool               // so the rest of the round makes no look
 	texts        []map[uint64]*repair.Unit // set by earlierUnit
 	passes       []*repairPass             // to begin once the round counts
 }

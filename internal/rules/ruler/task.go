@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -101,7 +102,11 @@ func (r *round) endStrays(ctx context.Context, t *task) {
 }
 
 func (r *round) senders(t *task) eval.Senders {
-	return eval.Senders{Index: r.index().WithReplaced(r.replacedRecorders), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog, Silences: r.silences, Looks: &r.looks}
+	s := eval.Senders{Index: r.index().WithReplaced(r.replacedRecorders), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog, Silences: r.silences}
+	if r.rules.level < level.Grown {
+		s.Looks = &r.looks
+	}
+	return s
 }
 
 func (r *round) evaluateRecording(ctx context.Context, t *task) {

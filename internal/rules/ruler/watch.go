@@ -115,17 +115,25 @@ func (r *round) lookBeforeStage(ctx context.Context, stage []*ruleset.Rule, task
 		looks = append(looks, look)
 		watches = append(watches, look.Watch)
 	}
-	if len(watches) == 0 || r.lookTimedOut {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-	defer cancel()
-	for i, changes := range r.cfg.Repairs.Look(ctx, r.key.Namespace.Tenant, watches) {
+	for i, changes := range r.askShards(ctx, watches) {
 		if changes.Err == nil {
 			r.noteChanges(units[i], looks[i], changes)
 		}
 	}
-	r.lookTimedOut = ctx.Err() != nil
+}
+
+// askShards returns the Changes of each watch, or nil once a look of the round has timed out. So a node that hangs costs a round one wait.
+func (r *round) askShards(ctx context.Context, watches []repair.Watch) []repair.Changes {
+	if len(watches) == 0 || r.lookTimedOut.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	changes := r.cfg.Repairs.Look(ctx, r.key.Namespace.Tenant, watches)
+	if ctx.Err() != nil {
+		r.lookTimedOut.Store(true)
+	}
+	return changes
 }
 
 func (r *round) beginLook(u *repair.Unit, w *watching) repair.Look {
