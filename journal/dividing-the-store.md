@@ -32,7 +32,7 @@ of a shard those features really use, which no file showed before.
 ## Speed
 
 Times of one benchmark varied by 30% on the shared machine, and it had no hardware counters. So these are instructions, in millions, counted by cachegrind with the collector off.
-Each cell compares a step with its parent, and includes the benchmark's set-up. Allocations for each operation stayed within 1%, or fell.
+Each cell compares a step with its parent, and includes the benchmark's set-up. Allocations for each operation fell, or rose by at most 3 of 180 to 1,100.
 
 | benchmark | pairs, claims, legacy | moves | files, bucket, metadata |
 |---|---|---|---|
