@@ -14,6 +14,8 @@ const (
 	reportFor = 4 * schedule.Tick
 	// maxSilence is when a silent gateway is given up.
 	maxSilence = time.Duration(schedule.MaxSilence) * time.Millisecond
+	// sendersReturnWithin is how long after a restart a gateway is taken to have the senders that it had before.
+	sendersReturnWithin = 2 * time.Minute
 	// maxSilences is how many a gateway remembers, for rules that have not run since.
 	maxSilences = 8
 )
@@ -54,6 +56,8 @@ func (h *heldSenders) heard(now time.Duration, gateway string, report SenderRepo
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	last := h.reports[gateway]
+	// A new process has had no sender yet, but those of the last one may still be backing off when it is killed too.
+	report.Any = report.Any || (last.Any && 0 < report.Running && report.Running < sendersReturnWithin)
 	h.reports[gateway] = heardReport{report, now}
 	silence, ok := last.silence(now)
 	hasRestarted := last.Any && 0 < report.Running && report.Running < now-last.at

@@ -159,3 +159,22 @@ func TestABriefFiringDoesNotStandForALongOneThatWasMissed(t *testing.T) {
 		require.GreaterOrEqual(t, longest, 30*s, "it fired for 40 s")
 	})
 }
+
+// The sender is still backing off when its gateway is killed again, so the second process has never heard of it.
+func TestAPendingAlertWaitsForASenderWhoseGatewayIsKilledTwice(t *testing.T) {
+	for _, id := range []string{"a", "b"} {
+		t.Run(id, func(t *testing.T) {
+			scenario(t, `{alert: High, expr: errors > 0, for: 150s}`, func(t *testing.T, g *gateway) {
+				g = g.restartWhilePending(id)
+				time.Sleep(25 * time.Second)
+				g.kill()
+				time.Sleep(44 * time.Second)
+				g = g.start(id, 0, nil)
+				time.Sleep(5 * time.Second)
+				g.send("errors", 0, -119*time.Second, time.Hour)
+				time.Sleep(4 * time.Minute)
+				require.Zero(t, g.firings("High"))
+			})
+		})
+	}
+}
