@@ -12,10 +12,15 @@ Models that tested the fixes left these. None has a test yet.
 | The recorder's scenario `flood-storm` reports violations on a loaded machine. | 6 in one run, none in another, and 28 at a load of nearly 800. Some were queries that missed again after their first hit. |
 | Many long deletions at once may take a gateway past its memory. | 48 took one of 512 MiB to 984, before deletions were sent in parts. |
 | A roll may still wait for summaries that never answered. | 1 of 3 nodes had restarted after 120 s, once, on a crowded machine. |
-| With undone edits across two outages, alerts may change to another edition one evaluation early. | Once, with a firing of 2 s lost. Three more runs did not show it. |
 | Retries for many stuck shards may hold up writes to a sound one for longer than 7.5 s. | Up to 9 s with 32 such shards, in one run. None failed. |
-| If a collector's gateway is killed twice, for 44 s each and 25 s apart, pending alerts may page falsely during the second silence. | In 2 of 3 runs, with and without the fixes for holes and second silences. The first one's holes may pass for the series' interval. |
-| Alerts that read another group's recorded series may page falsely under faults. | Most of 34 mismatches among 12,300 firings. It may be the checker's timing. |
-| While 0.4.0 and this release run together, faults may cost pages and recorded samples. | 44 and 32 pages and 4 rules, in two random runs. Whether 0.4.0 alone does the same was not checked. |
 | One push of many extra series on a steady target may pass its quota. | Once, 160 under a quota of 110. |
 | An import may revive deleted samples if Prometheus has blocks under two hours, none of late samples, and its last was rewritten by `clean_tombstones`. | Read. |
+
+Four leads about rules have been followed:
+
+| lead | outcome |
+|---|---|
+| A firing was lost to undone edits. | [Each edit now has a time](edits-have-times.md), and the simulation undoes edits under faults. |
+| False pages from another group's recorded series. | [Real, and fixed](bugs/alert-sees-ahead-of-its-source.md). |
+| False pages when a collector's gateway is killed twice. | [One cause is fixed](bugs/second-kill-is-no-silence.md). The suspected one did not show. |
+| Pages and samples were lost while 0.4.0 and 0.5.0 were mixed. | Not shown for 0.5.0 and its successor, by `TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed`: two outages, edits while behind, and kills of each release's gateway. The older pair was not tried. |

@@ -1,8 +1,10 @@
 package ruleset
 
 import (
+	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
@@ -23,7 +25,7 @@ func (r *Rule) InHindsight() *Rule {
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		s, ok := node.(*parser.VectorSelector)
 		if ok && s.OriginalOffset == 0 && index.writes(s.LabelMatchers) {
-			endEarly(s, path)
+			endEarly(s, path, time.Millisecond)
 		}
 		return nil
 	})
@@ -32,11 +34,59 @@ func (r *Rule) InHindsight() *Rule {
 	return &changed
 }
 
-func endEarly(s *parser.VectorSelector, path []parser.Node) {
-	s.OriginalOffset = time.Millisecond
+// TrailingInputs returns an alerting rule as it must be evaluated once other groups have stored later results.
+//
+// A group with a longer query_offset runs behind, so live the rule sees that group's series only up to 15 s ago, say. If it saw
+// them up to its own time while making up for a fault, its view would jump ahead and back, and a condition of 20 s could pass
+// for one of 35 s. So those selectors are made to end that much early. Selectors within a subquery stay as they are.
+func (x Index) TrailingInputs(r *Rule) *Rule {
+	if !slices.ContainsFunc(r.Selectors, func(s Selector) bool { return x.trailOf(r, s.Matchers) > 0 }) {
+		return r
+	}
+	expr, err := parseExpr(r.Query)
+	if err != nil {
+		return r
+	}
+	isSubquery := func(node parser.Node) bool {
+		_, ok := node.(*parser.SubqueryExpr)
+		return ok
+	}
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		s, ok := node.(*parser.VectorSelector)
+		if !ok || s.Timestamp != nil || s.OriginalOffsetExpr != nil || slices.ContainsFunc(path, isSubquery) {
+			return nil
+		}
+		if trail := x.trailOf(r, s.LabelMatchers); trail > max(s.OriginalOffset, 0) {
+			endEarly(s, path, trail-s.OriginalOffset)
+		}
+		return nil
+	})
+	changed := *r
+	changed.Query = expr.String()
+	return &changed
+}
+
+// trailOf returns how far all rules that a selector of r reads run behind r. It is 0 if that is beyond the Lookback, since an
+// offset would then show a sample where the rule has seen none.
+func (x Index) trailOf(r *Rule, matchers []*labels.Matcher) time.Duration {
+	if nameMatcher(matchers) == nil {
+		return 0
+	}
+	trail := int64(Lookback)
+	for _, source := range x.selectionOf(matchers).rules {
+		trail = min(trail, source.Group.Offset-r.Group.Offset)
+		if trail <= 0 || source.Group.Key == r.Group.Key {
+			return 0
+		}
+	}
+	return time.Duration(trail%Lookback) * time.Millisecond
+}
+
+func endEarly(s *parser.VectorSelector, path []parser.Node, by time.Duration) {
+	s.OriginalOffset += by
 	for _, node := range path {
 		if window, ok := node.(*parser.MatrixSelector); ok {
-			window.Range = max(window.Range-time.Millisecond, time.Millisecond)
+			window.Range = max(window.Range-by, time.Millisecond)
 		}
 	}
 }

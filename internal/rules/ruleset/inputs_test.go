@@ -71,3 +71,19 @@ func TestARuleKeepsItsIDThroughEdits(t *testing.T) {
 	require.NotEqual(t, before[0].ID, after[0].ID)
 	require.NotEqual(t, before[0].ID, before[1].ID)
 }
+
+func TestAnAlertTrailsTheGroupsThatRunBehindIt(t *testing.T) {
+	const expr = "rate(late[1m]) + late offset 5s + late offset 1h + max_over_time(late[1m:]) + prompt + ancient + raw"
+	specs, err := ParseFile([]byte(`groups:
+- {name: reader, query_offset: 5s, rules: [{alert: A, expr: "` + expr + `"}]}
+- {name: late, query_offset: 20s, rules: [{record: late, expr: raw}]}
+- {name: prompt, query_offset: 0s, rules: [{record: prompt, expr: raw}]}
+- {name: ancient, query_offset: 1h, rules: [{record: ancient, expr: raw}]}`))
+	require.NoError(t, err)
+	var groups []*Group
+	for _, spec := range specs {
+		groups = append(groups, Compile(Namespace{}, spec, 0))
+	}
+	const want = "rate(late[45s] offset 15s) + late offset 15s + late offset 1h + max_over_time(late[1m:]) + prompt + ancient + raw"
+	require.Equal(t, want, NewIndex(groups).TrailingInputs(groups[0].Rules[0]).Query)
+}
