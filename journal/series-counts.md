@@ -45,8 +45,34 @@ Only the chosen ones were built. An heir needs to be told something, because the
 
 Two things came free. Births and returns are now told apart, so only births use up the reserve, and the estimate of what jobs could have been granted is gone. And the saved file shrinks to the refusals, since a restart is just an heir of its own shards.
 
+## What it gains
+
+Three nodes, a gateway and the sender shared 12 cores of a 32-core machine whose load was 35 to 90. The builds ran alternately.
+
+| the command above | 0.5.0 | now |
+|---|---|---|
+| until the first 400 stops it, s | 109; 183 | 13; 15; 11 |
+| replies of 503 | 31; 180 | 0; 0; 0 |
+| live series, as a share of the limit | 220%; 220% | 125% (first run) |
+| with 32GiB, where all fit at 84% of the limit, s | 16; 27 | 16; 23 |
+| with 64GiB, s | 14; 14 | 16; 14 |
+
+A second load, run once on each, sent 1.5 million known series every 15 s to the same cluster. Then came a runaway of up to 40,000 new series a second, and then a rollout of a third of the pods.
+Both builds stopped the runaway at the limit and stored the whole rollout, with no 503.
+
+| write p99, ms | 0.5.0 | now |
+|---|---|---|
+| known series, before the runaway | 226 | 213 |
+| known series, during it | 999 | 262 |
+| the rollout | 1,048 | 313 |
+| the runaway | 1,010 | 229 |
+
+A review takes 11 ns a series (`BenchmarkReview`), so 50 million take half a second of one core every 25 s. Admitting and releasing a series takes 1.5 µs among 500,000 groups that are not in the cache (`BenchmarkAdmitAtTheLimit`).
+A series takes 3.4 bytes more (`BenchmarkSiblings`). No node with 50 million series was run.
+
 ## What failed
 
+- At first every sample of a series that had ended was recounted. Samples over three hours old never bring a series back, so in `BenchmarkApply`, whose samples are that old, one took 210 to 300 ns instead of 105 to 160. Those now skip the recount, and the two builds are level.
 - Three bytes of standing for each slot, free ones included, broke the bound on what retired series leave behind. They now lie beside the series.
 - I first let a steady group add its size to its ended series at twice the limit. A backlog that had waited passed for steady, and went beyond 2.25 times the limit. Both measures now allow twice the steady size.
 - The old ledger took the least size since a group last grew for its steady size, and corrected that a tick later. With no ticks the least size stayed, and 100 of a rollout's 1,200 series were refused. It now takes the present size.

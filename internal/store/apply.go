@@ -171,8 +171,8 @@ func (sh *Shard) mayAppend(t int64) bool {
 // sibling that had the same beat then needs nothing but the new one. Whatever is added here must keep that true.
 func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histogram.FloatHistogram) (shared bool) {
 	s.idle = 0
-	isStale := value.IsStaleNaN(v)
-	if s.staysSteady(t) && !isStale { // Nearly all do, and the rest of this function then comes to the same.
+	isRecounted := (s.is(unusual) || value.IsStaleNaN(v)) && sh.mayChangeCounts(t)
+	if s.staysSteady(t) && !isRecounted { // Nearly all do, and the rest of this function then comes to the same.
 		s.gap = int32(t - s.newest)
 		s.setNewest(t)
 		isBehind := sh.arrivals.note(slot, t, s.gap)
@@ -185,7 +185,6 @@ func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histo
 		sh.noteStreamSample(s, slot, t, v, h, true)
 		return false
 	}
-	isRecounted := isStale || s.is(unusual)
 	if isRecounted {
 		sh.touch(slot)
 	}

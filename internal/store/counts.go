@@ -120,6 +120,12 @@ func (sh *Shard) SetCounter(counter Counter) {
 	tell(counter, +1)
 }
 
+// mayChangeCounts reports whether an append at some time can change its series' standing. A load of history would be half as
+// fast if each of its samples were recounted.
+func (sh *Shard) mayChangeCounts(t int64) bool {
+	return t >= sh.arrivals.now-batch.HistoryAge.Milliseconds() || len(sh.loaded) > 0
+}
+
 // touch has a live series recounted at the end of the entry. A stream stands for its series.
 func (sh *Shard) touch(slot uint32) {
 	if sh.live.at(slot).is(aStream) {

@@ -115,7 +115,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	} else if inserted {
 		sh.legacy.Displace(slot, t)
 		sh.noteLate(slot, t)
-		if s.is(unusual) {
+		if s.is(unusual) && sh.live.tallyAt(slot).standing&isNewborn != 0 {
 			sh.touch(slot)
 		}
 	}

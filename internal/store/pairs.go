@@ -26,7 +26,8 @@ func (sh *Shard) noteStreamSample(own *series, slot uint32, t int64, v float64, 
 	s.oldest = min(s.oldest, t)
 	s.setNewest(max(s.newest, t))
 	sh.live.writes.Move(t)
-	if s.is(unusual) || value.IsStaleNaN(v) || c.LiveStreams() > pairs.FreeStreams {
+	isUsual := !s.is(unusual) && !value.IsStaleNaN(v) && c.LiveStreams() <= pairs.FreeStreams
+	if !isUsual && (!appended || sh.mayChangeCounts(t)) {
 		sh.touch(c.Slot())
 	}
 	if h != nil {

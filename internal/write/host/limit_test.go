@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -218,13 +219,16 @@ func TestEveryNodesCountFollowsItsShardsThroughRestartsAndRefusals(t *testing.T)
 	r := newRig(t, 3, 4, func(cfg *Config) { cfg.MaxSeries = 1600 })
 	r.heal()
 	rng := suite.Rand(t)
-	for round := range 9 {
+	for round := range suite.Size(3, 9) {
 		down := round % 3
 		r.kill(down)
-		for range 10 { // Some go to the dead primary, or to one that is about to be replaced.
+		var sends sync.WaitGroup
+		for range 30 { // Some go to the dead primary, or to one that is about to be replaced.
 			from := rng.IntN(1000)
-			r.send(batch.Frame{{Shard: cluster.ShardID(rng.IntN(4)), Data: scrapeOf(fmt.Sprint("m", rng.IntN(3)), from, from+100, time.Now())}})
+			e := batch.Entry{Shard: cluster.ShardID(rng.IntN(4)), Data: scrapeOf(fmt.Sprint("m", rng.IntN(3)), from, from+100, time.Now())}
+			sends.Go(func() { r.send(batch.Frame{e}) })
 		}
+		sends.Wait()
 		r.start(down)
 		r.heal()
 		for i := range r.nodes {
