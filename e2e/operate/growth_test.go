@@ -80,6 +80,10 @@ func writeDimensions() dimensions {
 	return dimensions{"pods": by("pod"), "buckets": by("le"), "replicas": by("__replica__")}
 }
 
+func remoteReads(n int) grownRequest {
+	return grownRequest{body: readRequest(prompb.ReadRequest_SAMPLES, 0, time.Now().UnixMilli(), strings.Split(numberedList(n, "m%d", " "), " ")...)}
+}
+
 func otlpDimensions() dimensions {
 	point := fmt.Sprintf(`{"timeUnixNano":"%d","asInt":"1"}`, time.Now().UnixNano())
 	sending := func(resources string) grownRequest {
@@ -110,8 +114,10 @@ func dimensionsByRoute() []routeDimensions {
 	return []routeDimensions{
 		{`/(query|query_range|explain|format_query|parse_query|query_exemplars)$`, queryDimensions()},
 		{`/(series|labels|values)$|^POST .*/delete_series$`, dimensions{"selectors": repeated("match[]", `m0{l!="%d"}`)}},
-		{`/write$`, writeDimensions()},
-		{`/otlp/`, otlpDimensions()},
+		{`/federate$`, dimensions{"selectors": repeated("match[]", `m0{l!="%d"}`)}},
+		{`/v1/read$`, dimensions{"queries": remoteReads}},
+		{`/(write|push)$`, writeDimensions()},
+		{`^POST .*/v1/metrics$`, otlpDimensions()},
 		{`^PUT .*/{namespace}$|/rules/(backtest|restore)`, dimensions{
 			"rules": func(n int) grownRequest { return file("groups: [" + group(n) + "]") },
 			"groups": func(n int) grownRequest {

@@ -38,6 +38,7 @@ import (
 
 // scripted is an Engine that records what it is asked.
 type scripted struct {
+	Engine  // for streams, which it does not answer
 	result  engine.Result
 	err     error
 	request engine.Request

@@ -40,21 +40,25 @@ type params struct {
 	r   *http.Request
 	err error
 
+	body   []byte         // of a remote read
 	listed *running.Entry // of a query
 }
 
 func readParams(w http.ResponseWriter, r *http.Request) *params {
 	p := &params{r: r}
 	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	if r.URL.Path == remoteReadPath { // whatever its Content-Type says
+		p.body, p.err = readBody(r)
+	}
 	err := r.ParseForm()
 	if multi := r.ParseMultipartForm(maxFormBytes); err == nil && !errors.Is(multi, http.ErrNotMultipart) {
 		err = multi
 	}
 	intake.From(r.Context()).Done()
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		p.err = fault.Refused("the form took too long to arrive")
+		p.fail(fault.Refused("the form took too long to arrive"))
 	} else if err != nil {
-		p.err = fault.Invalid("error parsing form values: %w", err)
+		p.fail(fault.Invalid("error parsing form values: %w", err))
 	}
 	return p
 }

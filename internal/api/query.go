@@ -25,7 +25,7 @@ import (
 const truncated = "results truncated due to limit"
 
 func (s *Server) instant(ctx context.Context, w http.ResponseWriter, p *params) error {
-	if p.get("time") == "" && s.cfg.CheckNow != nil {
+	if p.get("time") == "" {
 		p.fail(s.cfg.CheckNow())
 	}
 	return s.listedQuery(ctx, w, p, p.instantRequest(s.cfg.Now()))

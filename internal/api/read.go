@@ -16,7 +16,7 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
-// readHandler sends a reply, or returns an error before it has sent anything.
+// readHandler sends a reply, or returns an error before it has sent anything, or errBrokenOff.
 type readHandler func(ctx context.Context, w http.ResponseWriter, p *params) error
 
 func (s *Server) mountReads() {
@@ -35,6 +35,10 @@ func (s *Server) mountReads() {
 		s.mountRead(name, h)
 	}
 	s.mountStatus()
+	s.MountForTenant("POST "+remoteReadPath, Read, s.reader("read", streamRoute, s.remoteRead))
+	federate := s.reader("federate", streamRoute, s.federate)
+	s.MountForTenant("GET /federate", Read, federate)
+	s.MountForTenant("POST /federate", Read, federate)
 }
 
 // A routeKind decides how long a read may take.
@@ -43,6 +47,7 @@ type routeKind int
 const (
 	lookupRoute routeKind = iota // up to maxTimeout
 	queryRoute                   // longer if it has lost its summary
+	streamRoute                  // as long as it makes progress
 )
 
 func (s *Server) reader(name string, kind routeKind, h readHandler) http.Handler {
@@ -108,6 +113,10 @@ func (s *Server) serveRead(h readHandler, kind routeKind, w http.ResponseWriter,
 	err := p.err
 	if err == nil {
 		err = h(ctx, w, p)
+	}
+	if errors.Is(err, errBrokenOff) {
+		s.slowLog.warn("a read was broken off", "path", r.URL.Path, "err", err)
+		return statusBrokenOff
 	}
 	if err != nil {
 		return sendFailure(w, classify(err))

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,9 @@ import (
 const (
 	defaultSlowQuery = time.Second
 	readyTimeout     = 3 * time.Second
+	// dataSourcePrefix is where the data sources of Mimir, Cortex and VictoriaMetrics have reads and the rules' configuration. A proxy
+	// may open all of it to readers, so no route that writes or deletes samples is there.
+	dataSourcePrefix = "/prometheus"
 )
 
 // Engine answers reads; *engine.Engine is one. Look-ups return sorted lists of up
@@ -50,6 +54,8 @@ type Engine interface {
 	Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error)
 	Exemplars(context.Context, engine.Lookup) ([]exemplar.Series, error)
 	LookupWarnings(engine.Lookup) []string
+	Stream(context.Context, engine.Stream) error
+	Account() (charge func(bytes int) error, release func())
 }
 
 // Config says what a Server serves. With neither Writer nor Engine it has only the
@@ -78,7 +84,7 @@ type Config struct {
 	SlowQuery time.Duration
 	// OpenFiles is the process' limit, of which reads leave a quarter to writes and to the cluster. 0 is none.
 	OpenFiles int64
-	// Now is the time of an instant query that names none. If CheckNow is set and fails, such a query is refused.
+	// Now is the time of a federation, and of an instant query that names none. If CheckNow is set and fails, those are refused.
 	Now        func() time.Time
 	CheckNow   func() error
 	Logger     *slog.Logger
@@ -96,8 +102,9 @@ type Server struct {
 	receiver *remotewrite.Receiver
 	otlp     *otlp.Receiver
 
-	replies     sync.Pool
-	connections atomic.Int64
+	replies       sync.Pool
+	federateTools sync.Pool
+	connections   atomic.Int64
 
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
@@ -111,6 +118,9 @@ func New(cfg Config) *Server {
 	cfg.SlowQuery = cmp.Or(cfg.SlowQuery, defaultSlowQuery)
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.CheckNow == nil {
+		cfg.CheckNow = func() error { return nil }
 	}
 	if cfg.MayWrite == nil {
 		cfg.MayWrite = func(context.Context) error { return nil }
@@ -134,6 +144,7 @@ func New(cfg Config) *Server {
 		}, []string{"handler"}),
 	}
 	s.replies.New = newReply
+	s.federateTools.New = newFederateTools
 	s.mountOperations()
 	if cfg.Engine != nil {
 		s.mountReads()
@@ -189,7 +200,7 @@ func (s *Server) MountAboutTenant(pattern string, scope Scope, h http.Handler) {
 
 func (s *Server) mount(pattern string, scope Scope, serves audience, h http.Handler) {
 	s.cfg.Logger.Debug("serving a route", "pattern", pattern)
-	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+	guarded := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		closes := s.usesOver(4) && w.Header().Get("Connection") == "" // A process that is stopping has said so already.
 		if closes {
@@ -211,6 +222,10 @@ func (s *Server) mount(pattern string, scope Scope, serves audience, h http.Hand
 		}
 		h.ServeHTTP(w, r)
 	})
+	s.mux.Handle(pattern, guarded)
+	if method, path, _ := strings.Cut(pattern, " "); serves == anyTenant && (scope == Read || strings.HasPrefix(path, "/config/")) {
+		s.mux.Handle(method+" "+dataSourcePrefix+path, http.StripPrefix(dataSourcePrefix, guarded))
+	}
 }
 
 // measured counts and times a handler that returns the status it sent.
@@ -221,6 +236,9 @@ func (s *Server) measured(name string, h func(http.ResponseWriter, *http.Request
 		status := h(w, r)
 		duration.Observe(time.Since(start).Seconds())
 		s.requests.WithLabelValues(name, strconv.Itoa(status)).Inc()
+		if status == statusBrokenOff {
+			panic(http.ErrAbortHandler) // The connection closes without the end of the body.
+		}
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
@@ -170,7 +171,8 @@ func (cmd nodeCmd) Run(c console) error {
 
 // gatewayFlags are those that `up` passes on to its gateways.
 type gatewayFlags struct {
-	NoCache bool `hidden:"" help:"For measuring what the result cache earns: keep no results."`
+	EnableFeature []string `enum:"promql-experimental-functions" placeholder:"NAME" help:"promql-experimental-functions allows those of Prometheus, in queries and rules. Give every gateway the same."`
+	NoCache       bool     `hidden:"" help:"For measuring what the result cache earns: keep no results."`
 	pairFlags
 	ruleFlags
 }
@@ -189,5 +191,6 @@ func (cmd gatewayCmd) Run(c console) error {
 	}
 	cfg := gateway.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache, Rules: cmd.rules()}
 	cfg.ReplicaLabels = cmd.replicaLabels()
+	cfg.ExperimentalFunctions = slices.Contains(cmd.EnableFeature, api.ExperimentalFunctions)
 	return gateway.Run(ctx, cfg)
 }

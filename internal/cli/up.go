@@ -233,6 +233,9 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 		args = append(args, "--controllers", strings.Join(controllers, ","), "--no-auth="+strconv.FormatBool(cmd.NoAuth),
 			"--no-cache="+strconv.FormatBool(cmd.NoCache))
 		args = append(args, cmd.pairFlags.args()...)
+		for _, name := range cmd.EnableFeature {
+			args = append(args, "--enable-feature="+name)
+		}
 		listen, memory = cmd.gatewayAddress(slices.Index(gateways, s)), cmd.memory/4/int64(len(gateways))
 	}
 	child := exec.Command(cmd.program, append(args, "--listen", listen, "--memory", strconv.FormatInt(max(memory, minMemory), 10))...)

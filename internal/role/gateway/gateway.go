@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/bucket"
@@ -37,6 +39,9 @@ type Config struct {
 	Rules       RulesConfig
 	// ReplicaLabels name the replicas of a pair, besides batch.ReplicaLabels. None has a comma.
 	ReplicaLabels []string
+	// ExperimentalFunctions allows info, limitk and the like. It is off by default, as in Prometheus, since a later release
+	// may change their meaning. Turn it on for dashboards or rules that use them. See journal/ways-out.md.
+	ExperimentalFunctions bool
 }
 
 // Run serves until ctx ends or the cluster turns the gateway away.
@@ -70,10 +75,11 @@ func Run(ctx context.Context, cfg Config) error {
 	version, revision := process.Build()
 	reach := &health{process: p, agent: agent}
 	doubted := &doubts{currentMap: agent.Map, hasLeader: agent.Connected, silentAmong: reach.silentAmong}
+	syntax := parser.Options{EnableExperimentalFunctions: cfg.ExperimentalFunctions}
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
-		Tenants: tenant.Of, Floor: limits.floor, AwaitFloors: limits.awaitFloors, NoteRead: reads.Note,
-		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest)},
+		Tenants: tenant.Of, Floor: limits.floor, AwaitFloors: limits.awaitFloors, NoteRead: reads.Note, Syntax: syntax,
+		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest, " ", syntax)},
 	})
 	reader.Register(p.Server)
 	reach.engine = reader
@@ -86,7 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 	checkNow := func() error { return present.CheckPresent(time.Now, writer.SendersNow) }
 	handler := p.API(api.Config{
 		Now: now, CheckNow: checkNow, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: reader, Ready: inService.ready,
-		Retention: limits.retentionOf,
+		Retention: limits.retentionOf, Syntax: syntax,
 	})
 	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
 		return unpublishedGrids(agent.Map(), writer, reader, shards), nil

@@ -61,7 +61,7 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 		Evaluator: evaluator, Writer: c, Floor: floor, Now: r.Now, Contain: r.Contain, Memory: memory, StreamLabel: batch.StreamLabel,
 	})
 	reserved := func() [2]string { return c.agent.Map().ReservedTenants() }
-	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, CheckFresh: c.checkFresh, ReservedTenants: reserved}.Mount(handler)
+	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, CheckFresh: c.checkFresh, ReservedTenants: reserved, Level: c.Level}.Mount(handler)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -10,7 +10,11 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -103,9 +107,32 @@ func (x Routes) withFile(h fileHandler) handler {
 			if err != nil {
 				return err
 			}
+			if err := x.checkFunctions(groups...); err != nil {
+				return err
+			}
 			return h(w, r, groups)
 		})
 	}
+}
+
+// checkFunctions refuses rules with experimental functions, unless this gateway has those and no gateway can be of 0.5.0.
+func (x Routes) checkFunctions(groups ...ruleset.GroupSpec) error {
+	stable := parser.NewParser(parser.Options{})
+	for _, group := range groups {
+		for _, rule := range group.Rules {
+			if _, err := stable.ParseExpr(rule.Expr); err == nil {
+				continue
+			}
+			err := x.server.CheckSyntax(rule.Expr)
+			if err == nil && x.Level() < level.Grown {
+				err = errors.New("experimental functions in rules need `tidemark upgrade finalize` first")
+			}
+			if err != nil {
+				return fault.Invalid("group %q: rule %q: %w", group.Name, rule.Record+rule.Alert, err)
+			}
+		}
+	}
+	return nil
 }
 
 // putNamespace replaces a namespace with the groups of a whole file.
@@ -148,6 +175,9 @@ func (x Routes) postGroup(w http.ResponseWriter, r *http.Request) error {
 func (x Routes) putGroup(w http.ResponseWriter, r *http.Request, content []byte) error {
 	group, err := ruleset.ParseGroup(content)
 	if err != nil {
+		return err
+	}
+	if err := x.checkFunctions(group); err != nil {
 		return err
 	}
 	return x.edit(w, r, func(groups specs) (specs, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/history"
 	"harborline.example/tidemark/internal/rules/ruler"
 )
@@ -18,8 +19,10 @@ type Routes struct {
 	CheckFresh func() error
 	// ReservedTenants returns the default tenant's name, and any that it may be about to get.
 	ReservedTenants func() [2]string
-	Past            *history.Past
-	Memory          int64 // the gateway's
+	// Level returns the cluster's.
+	Level  func() level.Level
+	Past   *history.Past
+	Memory int64 // the gateway's
 
 	server *api.Server
 	budget budget
@@ -36,16 +39,14 @@ func (x Routes) Mount(s *api.Server) {
 	s.MountList("status/rules", x.overview)
 	s.MountList("alerts", x.alerts)
 	s.MountList("alertmanagers", x.alertmanagers)
-	for _, path := range []string{ConfigPath, "/prometheus" + ConfigPath} { // mimirtool uses the second
-		s.MountForTenant("GET "+path, api.Read, handler(x.getAll))
-		s.MountForTenant("GET "+path+"/{namespace}", api.Read, handler(x.getNamespace))
-		// A plain {group} would not match the name "/", which the router takes for a trailing slash.
-		s.MountForTenant("GET "+path+"/{namespace}/{group...}", api.Read, handler(x.getGroup))
-		s.MountForTenant("PUT "+path+"/{namespace}", api.Admin, x.withFile(x.putNamespace))
-		s.MountForTenant("POST "+path+"/{namespace}", api.Admin, handler(x.postGroup))
-		s.MountForTenant("DELETE "+path+"/{namespace}", api.Admin, handler(x.deleteNamespace))
-		s.MountForTenant("DELETE "+path+"/{namespace}/{group...}", api.Admin, handler(x.deleteGroup))
-	}
+	s.MountForTenant("GET "+ConfigPath, api.Read, handler(x.getAll))
+	s.MountForTenant("GET "+ConfigPath+"/{namespace}", api.Read, handler(x.getNamespace))
+	// A plain {group} would not match the name "/", which the router takes for a trailing slash.
+	s.MountForTenant("GET "+ConfigPath+"/{namespace}/{group...}", api.Read, handler(x.getGroup))
+	s.MountForTenant("PUT "+ConfigPath+"/{namespace}", api.Admin, x.withFile(x.putNamespace))
+	s.MountForTenant("POST "+ConfigPath+"/{namespace}", api.Admin, handler(x.postGroup))
+	s.MountForTenant("DELETE "+ConfigPath+"/{namespace}", api.Admin, handler(x.deleteNamespace))
+	s.MountForTenant("DELETE "+ConfigPath+"/{namespace}/{group...}", api.Admin, handler(x.deleteGroup))
 }
 
 // handler sends a reply, or returns an error before it has sent anything.

@@ -15,21 +15,17 @@ func (r *Rule) Carried(selector int, names []string) []string {
 	if err != nil {
 		return names
 	}
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		s, ok := node.(*parser.VectorSelector)
-		if !ok {
-			return nil
-		}
+	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) {
 		if selector == 0 {
 			names = slices.DeleteFunc(names, func(name string) bool {
 				return slices.ContainsFunc(s.LabelMatchers, func(m *labels.Matcher) bool { return m.Name == name && m.Type == labels.MatchEqual })
 			})
+			var node parser.Node = s
 			for _, parent := range slices.Backward(path) {
 				names, node = carriedBy(parent, node, names), parent
 			}
 		}
 		selector--
-		return nil
 	})
 	return slices.DeleteFunc(names, r.Labels.Has)
 }

@@ -136,11 +136,8 @@ func compileRule(g *Group, s RuleSpec) *Rule {
 	}
 	r.Query = expr.String()
 	r.Stepwise = !slices.ContainsFunc([]string{"start()", "end()", "range()", "step()"}, func(call string) bool { return strings.Contains(r.Query, call) })
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		if n, ok := node.(*parser.VectorSelector); ok {
-			r.Selectors = append(r.Selectors, Selector{uncompiled(n.LabelMatchers), rangeOf(path)})
-		}
-		return nil
+	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) {
+		r.Selectors = append(r.Selectors, Selector{uncompiled(s.LabelMatchers), rangeOf(path)})
 	})
 	return r
 }

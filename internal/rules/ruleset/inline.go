@@ -91,7 +91,12 @@ func (in *inliner) rewrite(expr parser.Expr, s scope) parser.Expr {
 		e.Expr = in.rewrite(e.Expr, s)
 	case *parser.Call:
 		implied := absentLabels(e)
-		for i, arg := range e.Args {
+		operands := e.Args
+		if e.Func.Name == "info" { // Its second argument must stay a list of matchers.
+			operands = e.Args[:1]
+			in.result.Selectors = append(in.result.Selectors, Selector{infoSelector(e).LabelMatchers, s.window})
+		}
+		for i, arg := range operands {
 			e.Args[i] = in.rewrite(arg, s)
 		}
 		return verbatim{e, withLabels(e.String(), implied)}

@@ -110,3 +110,28 @@ func TestAnInlinedRuleListsTheSelectorsOfItsSenders(t *testing.T) {
 	require.Equal(t, `[{__name__="x"} {__name__="y"}]`, fmt.Sprint(selectors))
 	require.EqualValues(t, 3*60_000, selectors[0].Range)
 }
+
+func TestInfoReadsOnlyItsInfoMetricsAndKeepsItsMatchers(t *testing.T) {
+	for expr, reads := range map[string]string{
+		`info(f)`:              `{__name__="target_info"}`,
+		`info(f, {job="api"})`: `{__name__="target_info"}`,
+		`info(f, {__name__=~".+_info", k=~".+"})`: `{__name__=~".+_info"}`,
+	} {
+		spec, err := ParseGroup(fmt.Appendf(nil, `{name: g, rules: [%s, {record: r, expr: '%s'}]}`, records, expr))
+		require.NoError(t, err)
+		g := Compile(Namespace{}, spec, 0)
+		require.ElementsMatch(t, []string{`{__name__="f"}`, reads}, textsOf(g.Rules[len(g.Rules)-1].Selectors))
+
+		inlined := inlineLast(g)
+		_, err = parseExpr(inlined.Query)
+		require.NoError(t, err)
+		require.Subset(t, textsOf(inlined.Selectors), []string{`{__name__="x"}`, reads})
+	}
+}
+
+func textsOf(selectors []Selector) (texts []string) {
+	for _, s := range selectors {
+		texts = append(texts, s.String())
+	}
+	return texts
+}

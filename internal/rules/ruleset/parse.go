@@ -257,15 +257,21 @@ func checkRule(n *yaml.Node) error {
 		}
 	}
 	rule := rulefmt.Rule(spec)
-	if faults := rule.Validate(rulefmt.RuleNode{}, model.UTF8Validation, parser.NewParser(parser.Options{})); len(faults) > 0 {
+	if faults := rule.Validate(rulefmt.RuleNode{}, model.UTF8Validation, anyFunctions()); len(faults) > 0 {
 		return fmt.Errorf("line %d: rule %q: %w", n.Line, name, faults[0].Unwrap())
 	}
 	return nil
 }
 
+// anyFunctions returns a parser that knows the experimental functions too, so that rules are the same whatever a gateway's flags are.
+// A gateway without those functions refuses to load such a rule, and fails its evaluations.
+func anyFunctions() parser.Parser {
+	return parser.NewParser(parser.Options{EnableExperimentalFunctions: true})
+}
+
 // parseExpr also applies the limits on a query's shape.
 func parseExpr(text string) (parser.Expr, error) {
-	expr, err := split.Parse(parser.NewParser(parser.Options{}), text)
+	expr, err := split.Parse(anyFunctions(), text)
 	if err != nil {
 		return nil, err
 	}

@@ -30,12 +30,7 @@ func (r *Rule) Windows() (windows []Window) {
 	if err != nil { // Each evaluation will show it.
 		return nil
 	}
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		if s, ok := node.(*parser.VectorSelector); ok {
-			windows = append(windows, windowOf(s, path))
-		}
-		return nil
-	})
+	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) { windows = append(windows, windowOf(s, path)) })
 	return windows
 }
 

@@ -161,7 +161,12 @@ func (r *run) shift(p *pass, part int) {
 }
 
 // sortsLast reports whether the leaves may come in any order. The result is then sorted, which often has far fewer series.
-func (r *run) sortsLast() bool { return r.req.Step > 0 || (!r.q.Ordered && !r.q.NeedsSamples) }
+func (r *run) sortsLast() bool {
+	if r.req.Step > 0 {
+		return !r.q.TakesFirst
+	}
+	return !r.q.Ordered && !r.q.NeedsSamples
+}
 
 // vectorValue gives the series of a vector expression the form that the request calls for.
 func (r *run) vectorValue(m promql.Matrix) parser.Value {

@@ -78,16 +78,7 @@ func (e *Engine) lookupStored(ctx context.Context, asker tenant.Scope, kind shar
 		req.Limit = l.Limit + 1
 	}
 	route := e.gatherer.PlanLookup(m, req)
-	shards := func(yield func(cluster.ShardID, bool) bool) {
-		for i := 0; i < len(route.Shards) && yield(route.Shards[i], false); i++ {
-		}
-	}
-	ticket, err := e.admit(ctx, sched.Query{
-		Tenant: asker, History: new(sched.History), Shape: xxhash.Sum64String(fmt.Sprint(kind, name, l.Matchers, l.Limit)), Light: true,
-		Delay: func(class sched.Class, work time.Duration) time.Duration {
-			return e.gatherer.Delay(shards, class, work)
-		},
-	})
+	ticket, err := e.admitOnce(ctx, asker, xxhash.Sum64String(fmt.Sprint(kind, name, l.Matchers, l.Limit)), route.Shards)
 	if err != nil {
 		return nil, err
 	}
@@ -106,6 +97,20 @@ func (e *Engine) lookupStored(ctx context.Context, asker tenant.Scope, kind shar
 func (e *Engine) Account() (charge func(bytes int) error, release func()) {
 	memory := &account{e: e}
 	return memory.charge, memory.release
+}
+
+// admitOnce admits a read that is no query, and so has no history.
+func (e *Engine) admitOnce(ctx context.Context, asker tenant.Scope, shape uint64, ids []cluster.ShardID) (sched.Ticket, error) {
+	shards := func(yield func(cluster.ShardID, bool) bool) {
+		for i := 0; i < len(ids) && yield(ids[i], false); i++ {
+		}
+	}
+	return e.admit(ctx, sched.Query{
+		Tenant: asker, History: new(sched.History), Shape: shape, Light: true,
+		Delay: func(class sched.Class, work time.Duration) time.Duration {
+			return e.gatherer.Delay(shards, class, work)
+		},
+	})
 }
 
 // mergeSorted unites the lists of the replies, and keeps one more than limit. Nodes mostly repeat each other, so merging in pairs

@@ -17,6 +17,7 @@ func TestNoCachedStepOutlastsTheReleaseThatComputedIt(t *testing.T) {
 	w.now.Store(noon)
 	w.load(noon-20*minute, `m{instance="a"} 1x80`)
 	g, m := w.gateway(engine.Config{}), *w.m
+	m.Reached = level.Oldest
 	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(m.Members)), func(id cluster.ID) bool { return m.Members[id].Role != cluster.Node })
 	restart := func(nodes []cluster.ID, b cluster.Build) {
 		m.Members = maps.Clone(m.Members)

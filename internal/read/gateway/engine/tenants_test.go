@@ -23,11 +23,15 @@ import (
 
 // tenantWorld has like series of three tenants, of which "main" is the default one. Some have a __tenant_id__ of their own.
 func tenantWorld(t *testing.T, rng *rand.Rand) (w *world, seenBy func(names ...string) *world) {
+	return tenantWorldOf(t, func() []promql.Series { return corpus.RandomSeries(rng, noon-30*minute, noon) })
+}
+
+func tenantWorldOf(t *testing.T, ofATenant func() []promql.Series) (w *world, seenBy func(names ...string) *world) {
 	w = newWorld(t, small)
 	w.now.Store(noon)
 	written := map[string][]promql.Series{}
 	for _, name := range []string{"main", "a", "b.c"} {
-		for _, s := range corpus.RandomSeries(rng, noon-30*minute, noon) {
+		for _, s := range ofATenant() {
 			if s.Metric.Get("job") == "j2" {
 				s.Metric = labels.NewBuilder(s.Metric).Set("__tenant_id__", "a").Labels()
 			}

@@ -23,6 +23,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/gateway/engine"
@@ -52,6 +53,7 @@ type world struct {
 	young  atomic.Bool               // turns backfill off
 	reopen sync.RWMutex              // held to replace a shard
 	data   map[string]*promql.Series // everything written, for the oracle
+	syntax parser.Options            // of the oracle
 }
 
 type node struct {
@@ -84,6 +86,7 @@ func newWorldSince(tb testing.TB, layout placement.Layout, started time.Time) *w
 	w := &world{tb: tb, pool: rpc.NewPool(nil), cores: sched.New(8), data: map[string]*promql.Series{}}
 	w.plan.Store(plan.Empty())
 	w.m = &cluster.Map{Cluster: "test", Layout: layout, Copies: 3, Floor: math.MinInt64, Members: map[cluster.ID]cluster.Member{}}
+	w.m.Reached = level.Newest
 	st := storetest.NewStore(tb)
 	ids := []cluster.ID{"n0", "n1", "n2", "n0", "n1"}
 	for i := range layout.Shards {
@@ -380,7 +383,7 @@ func (w *world) expect(req engine.Request) *promql.Result {
 		}
 		return storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
 	}}
-	return execute(stock(parser.Options{}), &storage.MockQueryable{MockQuerier: querier}, req)
+	return execute(stock(w.syntax), &storage.MockQueryable{MockQuerier: querier}, req)
 }
 
 type oneSeries struct {

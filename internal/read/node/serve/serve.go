@@ -146,6 +146,7 @@ func (s *Service) Register(srv *rpc.Server) {
 	srv.Handle(shardapi.ReadMethod, handler(s, func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, (*query).read))
 	srv.Handle(shardapi.SamplesMethod, handler(s, (*shardapi.SamplesRequest).Decode, (*query).samples))
 	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
+	srv.Handle(shardapi.PageMethod, handler(s, (*shardapi.PageRequest).Decode, (*query).page))
 	srv.Accept(shardapi.NewsMethod, s.news)
 	srv.Handle(shardapi.RegistersMethod, s.registers)
 	srv.Handle(shardapi.ChangesMethod, s.changes)

@@ -109,3 +109,12 @@ func (p *Part) runs(root leaf.Grid) leaf.Grid {
 	}
 	return leaf.Between(min(first, last-step), last, step)
 }
+
+// NamesInfoLabels reports whether a selector is the second argument of info, whose matchers say which labels to add.
+func NamesInfoLabels(selector parser.Expr, path []parser.Node) bool {
+	if len(path) == 0 {
+		return false
+	}
+	call, ok := path[len(path)-1].(*parser.Call)
+	return ok && call.Func.Name == "info" && call.Args[0] != selector
+}

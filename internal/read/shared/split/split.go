@@ -7,6 +7,7 @@
 package split
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -61,6 +62,8 @@ type Query struct {
 	HasSubquery bool
 	// Ordered is set if the order of series matters at an instant: the query ranks, sorts or limits them, or puts some after others.
 	Ordered bool
+	// TakesFirst is set if the order matters in a range too: limitk keeps the first series that it is given.
+	TakesFirst bool
 	// Contextual is set if the split holds only for the Start, End and Step that it was made for.
 	Contextual bool
 	// FromStart is set if the answer depends on where the range starts, in a way that the split does not fix.
@@ -151,6 +154,7 @@ func (m Mode) SplitFor(tenants tenant.Scope, p parser.Parser, text string, t Tim
 	q.Above = s.rewrite(expr, nil, t.Step > 0) // Rules and alerts send instants, and store or act on what they get.
 	q.Joins, q.Sites = q.shardJoins(s.joins), s.sites()
 	q.findUses()
+	q.findLimits()
 	if q.NeedsSamples {
 		q.Parameters = parameters(p, text)
 		q.FromStart = q.FromStart || q.ForResets || q.Pinned // The engine turns an @ over raw samples into an offset from there.
@@ -186,12 +190,21 @@ func Parse(p parser.Parser, text string) (parser.Expr, error) {
 	}
 	expr, err := p.ParseExpr(text)
 	if err != nil {
-		return nil, fault.Invalid("%w", err)
+		return nil, fault.Invalid("%w", namingOurFlag(err))
 	}
 	if deeperThan(expr, MaxDepth) {
 		return nil, fault.Limit("the query nests more than %d expressions deep", MaxDepth)
 	}
 	return expr, patterns.AddCalls(expr)
+}
+
+// namingOurFlag says how to turn on an experimental function. Prometheus' parser names the flag only for an experimental
+// aggregation, and ours is spelled the same.
+func namingOurFlag(err error) error {
+	if strings.Contains(err.Error(), "parse error: function \"") && strings.HasSuffix(err.Error(), `" is not enabled`) {
+		return fmt.Errorf("%w; start the gateways with --enable-feature=promql-experimental-functions", err)
+	}
+	return err
 }
 
 func countTokens(text string) (n int) {
@@ -265,6 +278,19 @@ func usesOrder(expr parser.Expr) (uses bool) {
 		return nil
 	})
 	return uses
+}
+
+// findLimits looks for limitk. A leaf's series are sorted, so each piece of a range chooses alike among those. The order of
+// any other operand depends on the step at which each series first appears.
+func (q *Query) findLimits() {
+	parser.Inspect(q.Above, func(node parser.Node, _ []parser.Node) error {
+		if agg, ok := node.(*parser.AggregateExpr); ok && agg.Op == parser.LIMITK {
+			_, isLeaf := q.PartOf(unparen(agg.Expr))
+			q.TakesFirst = true
+			q.FromStart = q.FromStart || !isLeaf
+		}
+		return nil
+	})
 }
 
 // subqueryUse reports whether expr has a subquery, and whether one lies inside another whose step is longer than its range.
