@@ -36,6 +36,7 @@ Every sample and every notification must equal those of Prometheus' rules, reloa
 | A later text evaluated the past. | "Stuck, so the edit is its cure" took one refusal after a long wait for stuck. | It takes 30 s of refusals outside any outage. |
 | A resolution was dated before its firing. | A replay began one *new* interval back, before the evaluation that its alerts were from. | It begins no earlier than the rule is done. |
 | A removed alert never finished its replay, and kept its successor from running. | The same sum, in the replay's end. | Likewise, and a rule that comes back waits for at most 5 minutes. |
+| An alert fired one evaluation late. | Before it fires, it checks its unconfirmed times, and did so with the new expression. | That check stops at the edit. The replay covers the rest. |
 | A worker spun. | A takeover's delay depends on the interval, so the round and the worker disagreed on the owner. | Both go by the latest text. |
 
 ## What is left

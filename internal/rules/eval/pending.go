@@ -21,6 +21,8 @@ type Unconfirmed struct {
 	After    int64              // All later times are. It is math.MaxInt64 if no second evaluation is under way.
 	Replayed []alert.Alert      // what that has found, as of After
 	GivenUp  []schedule.Silence // So are their shadows.
+	// EditedAt is the last time at which the rule had another expression or other times. Its present form says nothing of those.
+	EditedAt int64
 }
 
 // Doubts is what missing samples mean for the alerts of one task. They may keep an alert, but they fire none: before a pending
@@ -91,7 +93,7 @@ func (d *Doubts) lookBack(ctx context.Context) {
 		}
 	}
 	rule := d.probe.Index.TrailingInputs(d.task.Rule.InHindsight())
-	for after = max(after, earliest); after < d.task.Span.At(-1); {
+	for after = max(after, earliest, d.unconfirmed.EditedAt); after < d.task.Span.At(-1); {
 		span := g.Grid.Span(after, d.task.Span.At(-1), schedule.BatchFor(len(d.before), schedule.MaxBatch))
 		if d.absentAt.find(ctx, d.probe.Evaluator, Task{Rule: rule, Span: span}, pending, nil) != nil {
 			return

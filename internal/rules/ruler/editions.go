@@ -186,6 +186,20 @@ func (e *editions) ruleAfter(rule *ruleset.Rule, done int64) (_ *ruleset.Rule, a
 	return rule, done, math.MaxInt64
 }
 
+// lastChange returns the end of the last text after some time in which an alerting rule had another expression or other times, or 0.
+func (e *editions) lastChange(rule *ruleset.Rule, done int64) (changedAt int64) {
+	for {
+		form, _, until := e.ruleAfter(rule, done)
+		if form == rule {
+			return changedAt
+		}
+		if form.Query != rule.Query || form.Group.Grid.Interval != rule.Group.Grid.Interval {
+			changedAt = until
+		}
+		done = until
+	}
+}
+
 // hasEnded reports whether a rule has evaluated all times of its text. It may still owe what loose ends it has.
 func (s *State) hasEnded(rule *ruleset.Rule) bool {
 	behind, ok := s.Behind[rule.ID]

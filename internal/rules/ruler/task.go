@@ -145,7 +145,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	t.first.Span = span
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
-	doubts := r.cfg.Doubts(t.first, r.senders(t), t.state.Alerts, t.unconfirmed(provisional))
+	doubts := r.cfg.Doubts(t.first, r.senders(t), t.state.Alerts, r.unconfirmed(t, provisional))
 	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, doubts)
 	if err == nil {
 		err = doubts.Confirm(ctx)
