@@ -37,6 +37,7 @@ Every sample and every notification must equal those of Prometheus' rules, reloa
 | A resolution was dated before its firing. | A replay began one *new* interval back, before the evaluation that its alerts were from. | It begins no earlier than the rule is done. |
 | A removed alert never finished its replay, and kept its successor from running. | The same sum, in the replay's end. | Likewise, and a rule that comes back waits for at most 5 minutes. |
 | An alert fired one evaluation late. | Before it fires, it checks its unconfirmed times, and did so with the new expression. | That check stops at the edit. The replay covers the rest. |
+| A sample of `ALERTS_FOR_STATE` was missing. | The alert had been removed and loaded again, and the old one's stale marker came before the new one's unwritten sample of that time. | The marker waits for it. |
 | A worker spun. | A takeover's delay depends on the interval, so the round and the worker disagreed on the owner. | Both go by the latest text. |
 
 ## What is left

@@ -305,9 +305,11 @@ func (r *round) endSeries(ctx context.Context, s removedSeries) bool {
 
 // awaitsSuccessor reports whether a new rule that may carry some series on is late with its first evaluation.
 func (r *round) awaitsSuccessor(s removedSeries) bool {
-	for id, text := range r.next.Behind { // A text in between may have the rule again.
-		state := r.next.Rules[id]
-		if state.SampledAt == 0 && text.grid().After(state.Done) <= text.Until {
+	for id, state := range r.next.Rules { // A text in between may have the rule again.
+		text, isBehind := r.next.Behind[id]
+		hasYetToBegin := isBehind && state.SampledAt == 0 && text.grid().After(state.Done) <= text.Until
+		hasYetToWrite := len(state.Unwritten) > 0 && state.Unwritten[0].Time <= s.EndAt
+		if hasYetToBegin || hasYetToWrite {
 			return true
 		}
 	}
