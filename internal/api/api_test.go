@@ -289,16 +289,22 @@ func TestWriteStatuses(t *testing.T) {
 	require.Equal(t, "204 1", outcome(post(s, v2, "snappy", first)))
 	require.Equal(t, "400 1", outcome(post(s, v2, "snappy", writev2.Sample{Value: 2}, other)))
 	require.Equal(t, "400 ", outcome(post(s, "application/x-protobuf", "snappy", first)))
-	require.Equal(t, "415 ", outcome(post(s, v2, "zstd", first)))
+	require.Equal(t, "415 ", outcome(post(s, v2, "br", first)))
+	require.Equal(t, "400 0", outcome(post(s, v2, "zstd", first)))
 	require.Equal(t, "415 ", outcome(post(s, v2+"3", "snappy", first)))
-	require.Contains(t, post(s, v2+"3", "snappy", first).Header().Get("Accept"), "application/x-protobuf;proto=io.prometheus.write.v2.Request")
-	require.Equal(t, "snappy", post(s, v2, "zstd", first).Header().Get("Accept-Encoding"))
+	badType, badEncoding, both := post(s, v2+"3", "snappy").Header(), post(s, v2, "br").Header(), post(s, v2+"3", "br").Header()
+	require.Contains(t, badType.Get("Accept"), v2+";mode=stateless")
+	require.Equal(t, "snappy, zstd, gzip", badEncoding.Get("Accept-Encoding"))
+	require.Empty(t, append(badType["Accept-Encoding"], badEncoding["Accept"]...))
+	require.Equal(t, append(badType["Accept"], badEncoding["Accept-Encoding"]...), append(both["Accept"], both["Accept-Encoding"]...))
 	require.Equal(t, 400, do(s, http.MethodPost, "/api/v1/write", "\xff\xff\xff\x7f").Code)
 
 	const otlp = "/api/v1/otlp/v1/metrics"
 	require.Equal(t, "{}", do(s, http.MethodPost, otlp, "{}", "Content-Type", "application/json; charset=utf-8").Body.String())
 	require.Equal(t, 400, do(s, http.MethodPost, otlp, "{", "Content-Type", "application/json").Code)
 	require.Equal(t, 415, do(s, http.MethodPost, otlp, "", "Content-Type", "text/plain").Code)
+	wrongMethod := do(s, http.MethodPut, otlp, "{}", "Content-Type", "application/json")
+	require.Equal(t, `405 POST {"message":"OTLP takes only POST"}`, fmt.Sprint(wrongMethod.Code, " ", wrongMethod.Header().Get("Allow"), " ", wrongMethod.Body))
 
 	down := routetest.New(3)
 	down.Before = func(context.Context, string) error { return errors.New("down") }
@@ -311,13 +317,20 @@ func TestTokensOpenOnlyTheirScopes(t *testing.T) {
 		Grants: Tokens{Read: {"r"}, Write: {"older", "w"}, Admin: {"a"}}.Keyring().Grants, Registerer: prometheus.NewRegistry(), Writer: routetest.New(1).Writer(t, route.Config{}),
 	})
 	for request, want := range map[string]string{ // with no token, a wrong one, r, w and a
-		"GET /-/healthy":               "200 200 200 200 200",
-		"GET /-/ready":                 "200 200 200 200 200",
-		"GET /metrics":                 "401 401 200 403 200",
-		"POST /api/v1/query":           "401 401 200 403 200",
-		"POST /api/v1/write":           "401 401 403 400 400",
-		"POST /api/v1/otlp/v1/metrics": "401 401 403 415 415",
-		"GET /debug/pprof/heap":        "401 401 403 403 200",
+		"GET /-/healthy":                "200 200 200 200 200",
+		"GET /-/ready":                  "200 200 200 200 200",
+		"GET /metrics":                  "401 401 200 403 200",
+		"POST /api/v1/query":            "401 401 200 403 200",
+		"POST /api/v1/write":            "401 401 403 400 400",
+		"POST /api/v1/otlp/v1/metrics":  "401 401 403 415 415",
+		"POST /api/v1/push":             "401 401 403 400 400",
+		"POST /otlp/v1/metrics":         "401 401 403 415 415",
+		"POST /v1/metrics":              "401 401 403 415 415",
+		"GET /prometheus/api/v1/query":  "401 401 200 403 200",
+		"POST /prometheus/api/v1/read":  "401 401 400 403 400",
+		"POST /prometheus/api/v1/write": "404 404 404 404 404",
+		"GET /prometheus/metrics":       "404 404 404 404 404",
+		"GET /debug/pprof/heap":         "401 401 403 403 200",
 	} {
 		method, path, _ := strings.Cut(request, " ")
 		var got []any
@@ -330,8 +343,10 @@ func TestTokensOpenOnlyTheirScopes(t *testing.T) {
 		}
 		require.Equal(t, want+"\n", fmt.Sprintln(got...), request)
 	}
-	denied := do(s, http.MethodPost, otlpPath, "", "Content-Type", "application/x-protobuf")
-	require.Equal(t, "401 application/x-protobuf", fmt.Sprint(denied.Code, " ", denied.Header().Get("Content-Type")), "OTLP has its own errors")
+	for _, path := range []string{otlpPath, "/otlp/v1/metrics", "/v1/metrics"} {
+		denied := do(s, http.MethodPost, path, "", "Content-Type", "application/x-protobuf")
+		require.Equal(t, "401 application/x-protobuf", fmt.Sprint(denied.Code, " ", denied.Header().Get("Content-Type")), "OTLP has its own errors")
+	}
 	s, _ = newServer(Config{Grants: Tokens{Read: {""}, Write: {"w"}}.Keyring().Grants})
 	require.Equal(t, 401, get(s, "query", "Authorization", "Bearer ").Code, "an unset token is not the empty one")
 }

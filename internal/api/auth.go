@@ -109,7 +109,7 @@ func deny(w http.ResponseWriter, r *http.Request, f failure) {
 	if f.status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", `Basic realm="Tidemark", charset="UTF-8"`)
 	}
-	if r.URL.Path == otlpPath {
+	if strings.HasSuffix(r.Pattern, otlpSuffix) {
 		sendOTLPFailure(w, r, f)
 	} else {
 		sendFailure(w, f)

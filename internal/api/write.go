@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -18,6 +19,8 @@ import (
 const (
 	plainText = "text/plain; charset=utf-8"
 	otlpPath  = "/api/v1/otlp/v1/metrics"
+	// otlpSuffix is what an exporter appends to its endpoint. It ends each of OTLP's paths, and no other.
+	otlpSuffix = "/v1/metrics"
 )
 
 func (s *Server) mountWrites() {
@@ -30,8 +33,20 @@ func (s *Server) mountWrites() {
 	if s.cfg.Registerer != nil {
 		s.cfg.Registerer.MustRegister(s.otlp.Suspects())
 	}
-	s.MountForTenant("POST /api/v1/write", Write, s.measured("write", s.remoteWrite))
-	s.MountForTenant("POST "+otlpPath, Write, s.measured("otlp", s.otlpWrite))
+	// The first paths are Prometheus'. The others are Mimir's and Cortex', and a collector's.
+	for _, path := range []string{"/api/v1/write", "/api/v1/push"} {
+		s.MountForTenant("POST "+path, Write, s.measured("write", s.remoteWrite))
+	}
+	for _, path := range []string{otlpPath, "/otlp" + otlpSuffix, otlpSuffix} {
+		s.MountForTenant("POST "+path, Write, s.measured("otlp", s.otlpWrite))
+		s.mux.HandleFunc(path, refuseOTLPMethod)
+	}
+}
+
+func refuseOTLPMethod(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Allow", http.MethodPost)
+	w.Header().Set("Connection", "close") // It takes no token, so it must not keep a connection that writes need.
+	sendOTLPFailure(w, r, failure{status: http.StatusMethodNotAllowed, message: "OTLP takes only POST"})
 }
 
 // Notices says what senders do wrong, for the cluster's status. The Server must have a Writer.
@@ -61,11 +76,9 @@ func (b remoteBody) SetReadDeadline(t time.Time) {
 }
 
 func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
-	version, err := remotewrite.Negotiate(r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"))
+	format, err := remotewrite.Negotiate(r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"))
 	if err != nil {
-		w.Header().Set("Accept", remotewrite.ContentTypes)
-		w.Header().Set("Accept-Encoding", "snappy")
-		return failure{status: http.StatusUnsupportedMediaType}.send(w, plainText, []byte(err.Error()+"\n"))
+		return s.sendWriteFailure(w, r, err)
 	}
 	var written route.Written
 	ctx := r.Context()
@@ -74,19 +87,33 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		ctx, err = s.mayWrite(ctx)
 	}
 	if err == nil {
-		written, err = s.receiver.WriteFrom(ctx, version, remoteBody{s.bodyOf(r, from), w}, from)
+		written, err = s.receiver.WriteFrom(ctx, format, remoteBody{s.bodyOf(r, from), w}, from)
 	}
-	if version == remotewrite.V2 {
+	if format.Version == remotewrite.V2 {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
 		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(written.Exemplars))
 	}
 	if err != nil {
-		f := s.writeFailure(r, err, http.StatusBadRequest) // vmagent would send the request again for ever after a 413
-		return f.send(w, plainText, []byte(f.message+"\n"))
+		return s.sendWriteFailure(w, r, err)
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return http.StatusNoContent
+}
+
+func (s *Server) sendWriteFailure(w http.ResponseWriter, r *http.Request, err error) int {
+	refusal, ok := errors.AsType[*remotewrite.Unsupported](err)
+	if !ok {
+		f := s.writeFailure(r, err, http.StatusBadRequest) // vmagent would send the request again for ever after a 413
+		return f.send(w, plainText, []byte(f.message+"\n"))
+	}
+	if refusal.Types != "" {
+		w.Header().Set("Accept", refusal.Types)
+	}
+	if refusal.Encodings != "" {
+		w.Header().Set("Accept-Encoding", refusal.Encodings)
+	}
+	return failure{status: http.StatusUnsupportedMediaType}.send(w, plainText, []byte(err.Error()+"\n"))
 }
 
 func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {

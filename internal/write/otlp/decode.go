@@ -1,13 +1,10 @@
 package otlp
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 
-	"github.com/klauspost/compress/gzip"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
 	"harborline.example/tidemark/internal/fault"
@@ -16,14 +13,15 @@ import (
 
 var errLargeBody = fault.Limit("the body is over %d MiB: send smaller batches", MaxBodyBytes>>20)
 
-func decode(ctx context.Context, req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequest, error) {
+func (r *Receiver) decode(ctx context.Context, req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequest, error) {
 	export := pmetricotlp.NewExportRequest()
 	data, err := req.Receive(ctx, nil, src, MaxBodyBytes+1, 1<<20)
 	if len(data) > MaxBodyBytes {
 		err = errLargeBody
 	}
-	if err == nil && f.Gzip {
-		data, err = unzip(req, data)
+	if err == nil && f.Encoding != "" {
+		reserve := func(size int) error { return req.Reserve(min(expansion*int64(size), r.writer.MaxRequest())) }
+		data, err = r.unzip.Decode(f.Encoding, nil, data, min(MaxBodyBytes, int(r.writer.MaxRequest())), reserve)
 	}
 	if err != nil {
 		return export, err
@@ -42,14 +40,6 @@ func decode(ctx context.Context, req *route.Request, f Format, src io.Reader) (p
 	return export, nil
 }
 
-func unzip(req *route.Request, data []byte) ([]byte, error) {
-	unzipped, err := gzip.NewReader(bytes.NewReader(data))
-	if err != nil {
-		return nil, unzipError(err)
-	}
-	return io.ReadAll(&meter{src: unzipped, req: req})
-}
-
 // admit reserves the memory that decoding data will take.
 func admit(req *route.Request, f Format, data []byte) error {
 	var s survey
@@ -63,27 +53,3 @@ func admit(req *route.Request, f Format, data []byte) error {
 	}
 	return req.Reserve(int64(expansion*len(data) + messageBytes*s.messages))
 }
-
-// meter enforces MaxBodyBytes on what is unzipped, and reserves memory for it.
-type meter struct {
-	src  io.Reader
-	req  *route.Request
-	read int64
-}
-
-func (m *meter) Read(p []byte) (int, error) {
-	n, err := m.src.Read(p)
-	m.read += int64(n)
-	if m.read > MaxBodyBytes {
-		return 0, errLargeBody
-	}
-	if err := m.req.Reserve(expansion * m.read); err != nil {
-		return 0, err
-	}
-	if err == nil || errors.Is(err, io.EOF) {
-		return n, err
-	}
-	return n, unzipError(err)
-}
-
-func unzipError(err error) error { return fault.Invalid("reading the body: %v", err) }

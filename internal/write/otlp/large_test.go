@@ -23,7 +23,7 @@ func TestALargeRequestWaitsForItsTurn(t *testing.T) {
 		points[i] = at(5, fmt.Sprintf("pod=shop-%d", i))
 	}
 	text, _ := io.ReadAll(request("service.name=api", gauge("s", points...)))
-	for f, body := range map[Format][]byte{{JSON: true}: text, {JSON: true, Gzip: true}: zip(text)} {
+	for f, body := range map[Format][]byte{{JSON: true}: text, {JSON: true, Encoding: "gzip"}: zip(text)} {
 		bubble.Test(t, func(t *testing.T) {
 			c := routetest.New(3)
 			w := NewReceiver(c.Writer(t, route.Config{Memory: 8 << 20, Now: func() time.Time { return time.Unix(10, 0) }}))

@@ -25,6 +25,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/unzip"
 )
 
 // MaxBodyBytes limits a body, both before and after decompression.
@@ -34,19 +35,23 @@ const MaxBodyBytes = 32 << 20
 const expansion = 6
 
 // Format is how a request is encoded.
-type Format struct{ JSON, Gzip bool }
+type Format struct {
+	JSON     bool
+	Encoding unzip.Encoding // empty for none
+}
 
 // Negotiate returns the format that a request's Content-Type and Content-Encoding
 // select. An error calls for status 415.
 func Negotiate(contentType, encoding string) (Format, error) {
-	encoding = strings.ToLower(encoding)
 	media, _, _ := mime.ParseMediaType(contentType)
-	f := Format{JSON: media == "application/json", Gzip: encoding == "gzip"}
+	f := Format{JSON: media == "application/json"}
 	if media != f.ContentType() {
 		return Format{}, fmt.Errorf("content type %q is not supported: use application/x-protobuf or application/json", contentType)
 	}
-	if !f.Gzip && encoding != "" && encoding != "identity" {
-		return f, fmt.Errorf("content encoding %q is not supported: use gzip or none", encoding)
+	if e := unzip.Encoding(strings.ToLower(encoding)); e.IsKnown() {
+		f.Encoding = e
+	} else if e != "" && e != "identity" {
+		return f, fmt.Errorf("content encoding %q is not supported: use gzip, zstd or none", encoding)
 	}
 	return f, nil
 }
@@ -65,13 +70,14 @@ type Receiver struct {
 	History History
 
 	writer   *route.Writer
+	unzip    *unzip.Decoder
 	suspects *Suspects
 	overlaps overlaps
 }
 
 // NewReceiver returns a Receiver that writes through w.
 func NewReceiver(w *route.Writer) *Receiver {
-	return &Receiver{writer: w, suspects: newSuspects(), overlaps: newOverlaps()}
+	return &Receiver{writer: w, unzip: unzip.NewDecoder(), suspects: newSuspects(), overlaps: newOverlaps()}
 }
 
 // Suspects returns the senders that seem to be several.
@@ -95,7 +101,7 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 		return Partial{}, err
 	}
 	defer req.Release()
-	export, err := decode(ctx, req, f, src)
+	export, err := r.decode(ctx, req, f, src)
 	if err != nil {
 		return Partial{}, err
 	}

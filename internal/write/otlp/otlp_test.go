@@ -47,7 +47,7 @@ func newCluster(tb testing.TB) (*routetest.Cluster, *Receiver) {
 }
 
 func TestNamesFollowPrometheusDefaults(t *testing.T) {
-	for f, body := range map[Format][]byte{{JSON: true}: []byte(export), {}: asProto(t, export), {Gzip: true}: zip(asProto(t, export))} {
+	for f, body := range map[Format][]byte{{JSON: true}: []byte(export), {}: asProto(t, export), {Encoding: "gzip"}: zip(asProto(t, export))} {
 		c, w := newCluster(t)
 		for range 2 {
 			require.NoError(t, writeAll(t, w, f, bytes.NewReader(body)))
@@ -128,7 +128,7 @@ func TestBadBodies(t *testing.T) {
 		string(zip([]byte("plain"))):              fault.KindInvalid,
 		string(zip(make([]byte, MaxBodyBytes+1))): fault.KindLimit,
 	} {
-		_, err := w.Write(t.Context(), Format{Gzip: true}, strings.NewReader(body))
+		_, err := w.Write(t.Context(), Format{Encoding: "gzip"}, strings.NewReader(body))
 		require.Equal(t, want, fault.KindOf(err), err)
 	}
 }

@@ -26,12 +26,12 @@ func (b *body) Exemplars(token uint32, visit func(route.Exemplar)) {
 		return
 	}
 	tag := uint64(v1Exemplar)
-	if b.version == V2 {
+	if b.Version == V2 {
 		tag = v2Exemplar
 	}
 	for f := (fields{data: series}); f.next(); {
 		if f.tag == tag {
-			visit(b.message.exemplar(b.version, f.bytes()))
+			visit(b.message.exemplar(b.Version, f.bytes()))
 		}
 	}
 }

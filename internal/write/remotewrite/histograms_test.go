@@ -44,7 +44,7 @@ func TestOnlyMemoryLimitsAHistogramInHistory(t *testing.T) {
 	send := func(width int, from route.Origin) (route.Written, error) {
 		h := &histogram.Histogram{Schema: 8, PositiveSpans: []histogram.Span{{Length: uint32(width)}}, PositiveBuckets: make([]int64, width)}
 		body := snappy.Encode(nil, encode(V2, point{histogramName, 1, h}))
-		return smallRig(t).WriteFrom(t.Context(), V2, bytes.NewReader(body), from)
+		return smallRig(t).WriteFrom(t.Context(), Format{Version: V2}, bytes.NewReader(body), from)
 	}
 	_, err := send(290_000, route.Origin{})
 	require.ErrorContains(t, err, "over 256 KiB")

@@ -275,7 +275,7 @@ func (s *splitter) commit(ctx context.Context, piece []item) (route.Written, err
 	defer req.Release()
 	req.From(s.from)
 	req.Hold(int64(len(data)))
-	b := &body{version: s.version, message: &message{hasher: s.writer.Hasher(), data: data}}
+	b := &body{Format: Format{Version: s.version}, message: &message{hasher: s.writer.Hasher(), data: data}}
 	if s.version == V2 {
 		err = b.message.readSymbols()
 	}

@@ -8,14 +8,12 @@
 package remotewrite
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"mime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -27,6 +25,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/remotewrite/snap"
 	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/unzip"
 )
 
 // Limits on a body, before and after decompression.
@@ -35,43 +34,13 @@ const (
 	MaxDecodedBytes = 128 << 20 // holds Prometheus' batch of 2,000, however long their labels
 )
 
-// Version is a version of the protocol.
-type Version int
-
-// The versions that are understood.
-const (
-	V1 Version = 1
-	V2 Version = 2
-)
-
-// ContentTypes lists what Negotiate takes, as an Accept header does.
-const ContentTypes = "application/x-protobuf;proto=io.prometheus.write.v2.Request, application/x-protobuf;proto=prometheus.WriteRequest"
-
-// Negotiate returns the version that a request's Content-Type and
-// Content-Encoding select. An error calls for status 415. Like Prometheus, it
-// takes missing headers to mean 1.0 and snappy.
-func Negotiate(contentType, encoding string) (Version, error) {
-	if encoding != "" && !strings.EqualFold(encoding, "snappy") {
-		return 0, fmt.Errorf("content encoding %q is not supported: use snappy", encoding)
-	}
-	if contentType == "" || contentType == "application/x-protobuf" {
-		return V1, nil
-	}
-	if media, params, err := mime.ParseMediaType(contentType); err == nil && media == "application/x-protobuf" {
-		switch params["proto"] {
-		case "", "prometheus.WriteRequest":
-			return V1, nil
-		case "io.prometheus.write.v2.Request":
-			return V2, nil
-		}
-	}
-	return 0, fmt.Errorf("content type %q is not supported: use application/x-protobuf, "+
-		"with proto=prometheus.WriteRequest or proto=io.prometheus.write.v2.Request", contentType)
-}
+// expansion is about what a request takes for each byte of its message.
+const expansion = 4
 
 // Receiver is safe for concurrent use.
 type Receiver struct {
 	writer           *route.Writer
+	unzip            *unzip.Decoder
 	bodies, messages sync.Pool
 	splitting        sync.Mutex
 	beingSplit       atomic.Pointer[route.Watched]
@@ -79,7 +48,7 @@ type Receiver struct {
 
 // New returns a Receiver that writes to w.
 func New(w *route.Writer) *Receiver {
-	r := &Receiver{writer: w}
+	r := &Receiver{writer: w, unzip: unzip.NewDecoder()}
 	r.bodies.New = func() any { return &body{receiver: r} }
 	r.messages.New = func() any { return &message{hasher: w.Hasher()} }
 	return r
@@ -87,20 +56,23 @@ func New(w *route.Writer) *Receiver {
 
 // Write stores the request that src holds. Its errors are those of route.
 func (r *Receiver) Write(ctx context.Context, v Version, src io.Reader) (route.Written, error) {
-	return r.WriteFrom(ctx, v, src, route.Origin{})
+	return r.WriteFrom(ctx, Format{Version: v}, src, route.Origin{})
 }
 
-// WriteFrom is Write for a sender that may be a replica of a pair.
-func (r *Receiver) WriteFrom(ctx context.Context, v Version, src io.Reader, from route.Origin) (route.Written, error) {
+// WriteFrom is Write for a sender that may be a replica of a pair. Its error may also be an *Unsupported.
+func (r *Receiver) WriteFrom(ctx context.Context, f Format, src io.Reader, from route.Origin) (route.Written, error) {
 	b := r.bodies.Get().(*body)
 	defer r.bodies.Put(b)
 	defer b.close()
-	b.version = v
+	b.Format = f
 	since := r.writer.Arrived()
 	written, err := r.storeWhole(ctx, b, src, from, since)
+	if f.Encoding != "" {
+		return written, needsSnappy(f, err)
+	}
 	if fault.KindOf(err) == fault.KindLimit && !from.History { // A load of history sizes its own requests.
 		b.close()
-		s := splitter{Receiver: r, version: v, from: from, since: since, limit: int(r.writer.MaxRequest())}
+		s := splitter{Receiver: r, version: f.Version, from: from, since: since, limit: int(r.writer.MaxRequest())}
 		return s.storeInPieces(ctx, b.compressed, src, err)
 	}
 	return written, err
@@ -126,16 +98,18 @@ func (r *Receiver) storeWhole(ctx context.Context, b *body, src io.Reader, from 
 	if err := b.decode(req); err != nil {
 		return route.Written{}, err
 	}
+	violation := b.message.violation
 	// The next request reuses the decompressed buffer while it is still in the
 	// CPU's cache. Should Commit need labels, the body is decompressed again.
 	b.close()
-	return commit(req, b.version)
+	written, err := commit(req, b.Version)
+	return written, cmp.Or(err, violation)
 }
 
 // body is a compressed request. It implements route.Body.
 type body struct {
+	Format
 	receiver   *Receiver
-	version    Version
 	compressed []byte
 	message    *message // nil unless open
 }
@@ -146,8 +120,10 @@ type message struct {
 	data           []byte
 	exemplarLabels []labels.Label
 	// 2.0 only.
-	symbols []symbol
-	refs    []uint32
+	symbols   []symbol
+	refs      []uint32
+	mode      Mode
+	violation error // see noteViolation
 }
 
 // fill reads until the body has n bytes or ends.
@@ -165,9 +141,10 @@ func (b *body) fill(src io.Reader, n int) error {
 	return nil
 }
 
+// readHead returns the length of the message, or 0 if the body is not of snappy.
 func (b *body) readHead(src io.Reader) (size int, err error) {
 	b.compressed = wire.Reuse(b.compressed)
-	if err := b.fill(src, binary.MaxVarintLen32); err != nil {
+	if err := b.fill(src, binary.MaxVarintLen32); err != nil || b.Encoding != "" {
 		return 0, err
 	}
 	if size, err = s2.DecodedLen(b.compressed); err != nil {
@@ -180,13 +157,16 @@ func (b *body) readHead(src io.Reader) (size int, err error) {
 }
 
 func (b *body) readRest(ctx context.Context, req *route.Request, src io.Reader, size int) (err error) {
-	limit, share := min(MaxBodyBytes, 2*size+64), min(4*int64(size), b.receiver.writer.MaxRequest())
+	if b.Encoding != "" {
+		return b.readZipped(ctx, req, src)
+	}
+	limit, share := min(MaxBodyBytes, 2*size+64), min(expansion*int64(size), b.receiver.writer.MaxRequest())
 	b.compressed, err = req.Receive(ctx, b.compressed, src, int64(limit+1-len(b.compressed)), share)
 	switch {
 	case err != nil:
 		return err
 	case len(b.compressed) > MaxBodyBytes:
-		return fault.Limit("the body is over %d MiB: send smaller batches", MaxBodyBytes>>20)
+		return errLargeBody
 	case len(b.compressed) > limit:
 		return errNotSnappy
 	default:
@@ -194,20 +174,34 @@ func (b *body) readRest(ctx context.Context, req *route.Request, src io.Reader, 
 	}
 }
 
-var errNotSnappy = fault.Invalid("the body is not in snappy's block format")
+var (
+	errNotSnappy = fault.Invalid("the body is not in snappy's block format")
+	errLargeBody = fault.Limit("the body is over %d MiB: send smaller batches", MaxBodyBytes>>20)
+)
 
-func (b *body) open() error {
+// open is for a body whose memory has been reserved.
+func (b *body) open() error { return b.openWith(func(int) error { return nil }) }
+
+func (b *body) openWith(reserve func(size int) error) (err error) {
 	if b.message != nil {
 		return nil
 	}
 	m := b.receiver.messages.Get().(*message)
 	b.message = m
-	size, _ := s2.DecodedLen(b.compressed) // readHead has checked it
-	m.data = slices.Grow(wire.Reuse(m.data), size)[:size]
-	if snap.Decode(m.data, b.compressed) != nil {
-		return errNotSnappy
+	m.violation = nil
+	if b.Encoding == "" {
+		size, _ := s2.DecodedLen(b.compressed) // readHead has checked it
+		m.data = slices.Grow(wire.Reuse(m.data), size)[:size]
+		if snap.Decode(m.data, b.compressed) != nil {
+			return errNotSnappy
+		}
+	} else {
+		limit := min(MaxDecodedBytes, int(b.receiver.writer.MaxRequest()))
+		if m.data, err = b.receiver.unzip.Decode(b.Encoding, wire.Reuse(m.data), b.compressed, limit, reserve); err != nil {
+			return err
+		}
 	}
-	if b.version == V2 {
+	if b.Version == V2 {
 		return m.readSymbols()
 	}
 	return nil
@@ -222,8 +216,8 @@ func (b *body) close() {
 
 func (b *body) decode(req *route.Request) error {
 	err := b.open()
-	if err == nil && b.version == V2 {
-		err = b.message.decodeV2(req)
+	if err == nil && b.Version == V2 {
+		err = b.message.decodeV2(req, b.Mode)
 	} else if err == nil {
 		err = b.message.decodeV1(req)
 	}
@@ -250,7 +244,7 @@ func (b *body) Labels(dst []labels.Label, token uint32) ([]labels.Label, error) 
 	switch {
 	case err != nil:
 		return dst, err
-	case b.version == V2:
+	case b.Version == V2:
 		return b.message.labelsV2(dst, series)
 	}
 	return labelsV1(dst, series)
@@ -262,7 +256,7 @@ func (b *body) Metadata(token uint32) (batch.Metadata, error) {
 	switch {
 	case err != nil:
 		return batch.Metadata{}, err
-	case b.version == V2:
+	case b.Version == V2:
 		return b.message.metadataV2(data)
 	}
 	return metadataV1(data)

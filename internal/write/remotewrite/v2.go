@@ -66,7 +66,8 @@ func (m *message) readSymbols() error {
 	return f.err()
 }
 
-func (m *message) decodeV2(req *route.Request) error {
+func (m *message) decodeV2(req *route.Request, mode Mode) error {
+	m.mode = mode
 	for f := (fields{data: m.data}); !req.Full() && f.next(); {
 		if f.tag == v2Series {
 			if err := m.seriesV2(req, f.bytes(), uint32(f.start)); err != nil {
@@ -90,6 +91,11 @@ func (m *message) seriesV2(req *route.Request, data []byte, token uint32) error 
 		key = key.Then(m.symbols[ref].key)
 	}
 	req.Rekey(key)
+	if m.mode != 0 {
+		if broken := m.mode.check(data, md); broken != nil {
+			m.noteViolation(broken)
+		}
+	}
 	if md == (description{}) {
 		return nil
 	}
@@ -109,6 +115,7 @@ type description struct{ kind, help, unit uint64 }
 func (m *message) walkV2(req *route.Request, data []byte) (md description, err error) {
 	m.refs = m.refs[:0]
 	f, valid := fields{data: data}, true
+	isEmpty := true
 	for err == nil && f.next() {
 		switch tag := f.tag; {
 		case tag == v2Refs || tag == v2Ref:
@@ -119,12 +126,15 @@ func (m *message) walkV2(req *route.Request, data []byte) (md description, err e
 		case req.Full():
 			return description{}, nil
 		case tag == v2Sample:
+			isEmpty = false
 			if !addSample(req, f.bytes()) {
 				f.fail()
 			}
 		case tag == v2Histogram:
+			isEmpty = false
 			err = addHistogram(req, f.bytes())
 		case tag == v2Exemplar:
+			isEmpty = false
 			req.HasExemplars()
 		default:
 			f.unknown(1, 5)
@@ -136,6 +146,13 @@ func (m *message) walkV2(req *route.Request, data []byte) (md description, err e
 	if err == nil && (!valid || len(m.refs)%2 != 0) {
 		m.refs = m.refs[:0]
 		err = route.ErrBadRefs
+	}
+	if max(md.help, md.unit) >= uint64(len(m.symbols)) {
+		md = description{} // Bad metadata must not cost a sender its samples.
+		m.noteViolation(errBadMetadata)
+	}
+	if isEmpty && req != nil {
+		m.noteViolation(errEmptySeries)
 	}
 	return md, err
 }
@@ -176,9 +193,6 @@ func (m *message) readDescription(md *description, p []byte) error {
 	f := fields{data: p}
 	for f.next() {
 		md.set(f.tag, f.uint())
-	}
-	if max(md.help, md.unit) >= uint64(len(m.symbols)) {
-		*md = description{} // bad metadata must not cost a sender its samples
 	}
 	return f.err()
 }
