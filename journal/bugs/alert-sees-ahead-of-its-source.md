@@ -20,6 +20,8 @@ Its view jumped ahead, which cut a condition short, and then back, which showed 
 | letting the reader wait until the source has reached its time | Its other selectors would be late too, by days for a source with a large offset. |
 | ending those selectors early live too | `rate` extrapolates to a window's end, so live answers would differ from Prometheus'. |
 
-**What is left.** Selectors within a subquery, and sources that are five minutes behind or more, are read as before.
+**A mistake on the way.** The first fix also shortened the window of a metric that both a rule and a sender write, so `absent(rate(x[6s]))` paged after an outage. An older script showed that. A late evaluation now first asks whether the metric has a sender, with two to four queries.
+
+**What is left.** Selectors within a subquery, metrics that a sender writes too, and sources that are five minutes behind or more, are read as before.
 
 **Tests.** `TestACollectorsGatewayThatIsKilledCostsNoPage`, `TestAnAlertTrailsTheGroupsThatRunBehindIt`.

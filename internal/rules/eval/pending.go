@@ -92,10 +92,10 @@ func (d *Doubts) lookBack(ctx context.Context) {
 			after = min(after, s.Since+g.Offset)
 		}
 	}
-	rule := d.probe.Index.TrailingInputs(d.task.Rule.InHindsight())
 	for after = max(after, earliest, d.unconfirmed.EditedAt); after < d.task.Span.At(-1); {
 		span := g.Grid.Span(after, d.task.Span.At(-1), schedule.BatchFor(len(d.before), schedule.MaxBatch))
-		if d.absentAt.find(ctx, d.probe.Evaluator, Task{Rule: rule, Span: span}, pending, nil) != nil {
+		rule, err := d.probe.Trailing(ctx, Task{Rule: d.task.Rule.InHindsight(), Span: span}, d.probe.Index)
+		if err != nil || d.absentAt.find(ctx, d.probe.Evaluator, Task{Rule: rule, Span: span}, pending, nil) != nil {
 			return
 		}
 		after = span.Last()

@@ -152,3 +152,17 @@ func TestACollectorsGatewayThatIsKilledCostsNoPage(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAlertDoesNotTrailASenderOfARecordedMetric(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.send("errors", 1, -time.Minute+time.Second, time.Hour)
+		g.loadAsWritten(`groups:
+- {name: renaming, interval: 10s, rules: [{record: errors, expr: old_errors}]}
+- {name: reader, interval: 10s, rules: [{alert: Silent, expr: "absent_over_time(errors[12s])"}]}`)
+		time.Sleep(time.Minute)
+		g.inflict(faults{nodesDown: true}, time.Minute)
+		g.heal(2 * time.Minute)
+		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("Silent").Done), 11*time.Second)
+		require.Empty(t, g.notices("Silent"))
+	})
+}

@@ -60,7 +60,11 @@ func (r *round) takeUnwritten(ctx context.Context, t *task) {
 	rule, after, editedAt := r.editions.ruleAfter(t.Rule, d.Done)
 	grid := rule.Group.Grid
 	if span := grid.Span(after, min(d.Until, editedAt, t.inputsUntil), schedule.BatchFor(len(d.Alerts), schedule.MaxBatch)); span.N > 0 {
-		again := eval.Task{Rule: r.index().TrailingInputs(rule.InHindsight()), Span: span, Lingering: d.Lingering, Reserve: t.first.Reserve, MaxSamples: t.earlierSamples}
+		form, err := r.cfg.Trailing(ctx, eval.Task{Rule: rule.InHindsight(), Span: span}, r.senders(t).Index)
+		if err != nil {
+			return
+		}
+		again := eval.Task{Rule: form, Span: span, Lingering: d.Lingering, Reserve: t.first.Reserve, MaxSamples: t.earlierSamples}
 		res, err := r.cfg.Alert(ctx, again, d.Alerts, nil)
 		if err != nil { // The rule's next task tries again.
 			return

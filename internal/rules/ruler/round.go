@@ -133,8 +133,6 @@ func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*ta
 			t.earlierSamples = r.earlierSamples()
 			if t.isAhead() {
 				t.first = r.ahead(t.Task)
-			} else if rule.Alerting && r.now-span.First > foreignSlack {
-				t.first.Rule = r.index().TrailingInputs(rule)
 			}
 			tasks = append(tasks, t)
 		} else if ready.stalled != nil {

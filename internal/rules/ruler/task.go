@@ -143,6 +143,11 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	}
 	t.Span = span
 	t.first.Span = span
+	if isLate := r.now-span.First > foreignSlack; isLate && t.first.Rule == t.Rule {
+		if t.first.Rule, t.err = r.cfg.Trailing(ctx, t.first, r.senders(t).Index); t.err != nil {
+			return
+		}
+	}
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
 	doubts := r.cfg.Doubts(t.first, r.senders(t), t.state.Alerts, r.unconfirmed(t, provisional))

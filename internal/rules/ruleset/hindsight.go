@@ -39,7 +39,8 @@ func (r *Rule) InHindsight() *Rule {
 // A group with a longer query_offset runs behind, so live the rule sees that group's series only up to 15 s ago, say. If it saw
 // them up to its own time while making up for a fault, its view would jump ahead and back, and a condition of 20 s could pass
 // for one of 35 s. So those selectors are made to end that much early. Selectors within a subquery stay as they are.
-func (x Index) TrailingInputs(r *Rule) *Rule {
+// So do those of which isSent is true: a sender writes that metric too, and its samples do not trail.
+func (x Index) TrailingInputs(r *Rule, isSent func(Selector) bool) *Rule {
 	if !slices.ContainsFunc(r.Selectors, func(s Selector) bool { return x.trailOf(r, s.Matchers) > 0 }) {
 		return r
 	}
@@ -56,7 +57,7 @@ func (x Index) TrailingInputs(r *Rule) *Rule {
 		if !ok || s.Timestamp != nil || s.OriginalOffsetExpr != nil || slices.ContainsFunc(path, isSubquery) {
 			return nil
 		}
-		if trail := x.trailOf(r, s.LabelMatchers); trail > max(s.OriginalOffset, 0) {
+		if trail := x.trailOf(r, s.LabelMatchers); trail > max(s.OriginalOffset, 0) && !isSent(Selector{Matchers: s.LabelMatchers}) {
 			endEarly(s, path, trail-s.OriginalOffset)
 		}
 		return nil

@@ -85,5 +85,5 @@ func TestAnAlertTrailsTheGroupsThatRunBehindIt(t *testing.T) {
 		groups = append(groups, Compile(Namespace{}, spec, 0))
 	}
 	const want = "rate(late[45s] offset 15s) + late offset 15s + late offset 1h + max_over_time(late[1m:]) + prompt + ancient + raw"
-	require.Equal(t, want, NewIndex(groups).TrailingInputs(groups[0].Rules[0]).Query)
+	require.Equal(t, want, NewIndex(groups).TrailingInputs(groups[0].Rules[0], func(Selector) bool { return false }).Query)
 }
