@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/fault"
@@ -84,7 +85,7 @@ func (m Move) checkRange(index ruleset.Index, reader *ruleset.Rule, w ruleset.Wi
 	result.Range(func(l labels.Label) { further.Del(l.Name) })
 	return fault.Invalid("the range of rule %q in group %q would count %s twice, since its history has the further labels %s; "+
 		"give those to the rule that records it as `labels`, or keep them in its `by`",
-		reader.Name, reader.Group.Key.Name, result.Get(labels.MetricName), further.Labels())
+		reader.Name, reader.Group.Key.Name, result.Get(model.MetricNameLabel), further.Labels())
 }
 
 // findWider returns a stored series that has all labels of some result and more, and that is no result itself.
