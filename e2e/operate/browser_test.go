@@ -71,6 +71,12 @@ func (b browser) await(selector, want string) {
 	}
 }
 
+// awaitScript waits until an expression is true.
+func (b browser) awaitScript(format string, args ...any) {
+	b.t.Helper()
+	rig.Until(b.t, fmt.Sprintf(format, args...), func() bool { return script[bool](b, "Boolean("+format+")", args...) })
+}
+
 // middle scrolls an element into view, and returns where it is.
 func (b browser) middle(selector string) (x, y float64) {
 	b.t.Helper()
@@ -84,10 +90,36 @@ func (b browser) click(selector string) {
 	act(b, chromedp.MouseClickXY(b.middle(selector)))
 }
 
+// press clicks an element wherever it is. A real click could miss it while the panels above it are still filling.
+func (b browser) press(selector string) {
+	b.t.Helper()
+	script[bool](b, `document.querySelector(%q).click(), true`, selector)
+}
+
+func (b browser) requireNoSidewaysScroll() {
+	b.t.Helper()
+	require.Empty(b.t, script[[]string](b, `[document.documentElement, ...document.querySelectorAll("section, .scroll")]
+		.filter((e) => e.scrollWidth > e.clientWidth).map((e) => e.id || e.tagName)`), "these scroll sideways")
+}
+
 // enter replaces the text of a field.
 func (b browser) enter(selector, text string) {
 	b.t.Helper()
 	script[bool](b, `{ const e = document.querySelector(%q); e.focus(); e.select(); document.execCommand("insertText", false, %q) }`, selector, text)
+}
+
+// editor holds the query's text.
+const editor = "#query .cm-content"
+
+// enterQuery pastes over all of the editor's text, which opens no list of completions.
+func (b browser) enterQuery(text string) {
+	b.t.Helper()
+	script[bool](b, `{ const e = document.querySelector(%q), clipboardData = new DataTransfer(), mac = /Mac/.test(navigator.platform);
+		e.focus();
+		e.dispatchEvent(new KeyboardEvent("keydown", {key: "a", ctrlKey: !mac, metaKey: mac}));
+		clipboardData.setData("text/plain", %q);
+		e.dispatchEvent(new ClipboardEvent("paste", {clipboardData})) }`, editor, text)
+	require.Equal(b.t, text, b.text(editor))
 }
 
 func (b browser) picture(name string) {

@@ -2,8 +2,11 @@ package operate
 
 import (
 	"fmt"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -40,23 +43,26 @@ func TestTheStatusPageInABrowser(t *testing.T) {
 	b.await("#end", strings.Replace(local(end)[:16], " ", "T", 1))
 	x, y := b.middle(".graph")
 	act(b, chromedp.MouseEvent("mouseMoved", x, y))
-	require.Regexp(t, `^\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\n\d+ m\{i="\d+", job="cranes"\}`, b.text(".tip"))
+	require.Regexp(t, `^\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC\+5:30\n\d+ \{i="\d+"\}`, b.text(".tip"))
+	b.await(".listing .tools", `all with m{job="cranes"}`)
+	b.click(`[data-key="show all"]`)
+	b.await(".listing .count", "250 series")
 	b.await("#series", "cranes\t250")
 	b.picture("wide")
 
 	// From a query to its summary, and back through both steps.
 	b.click("#exact")
-	b.enter("#query", "sum(m) by (i)")
+	b.enterQuery("sum(m) by (i)")
 	b.click("#run")
 	b.await("#answer", "summary 1201, which covers ")
-	b.click("#answer td button")
+	b.click("#answer .leaves button")
 	b.await("#summaries-shown", "1 to 1 of 1 found among 1201")
 	b.await(firstRow, "from "+local(end)[:5])
 	script[bool](b, "history.back(), true")
 	b.await("#summaries-shown", "1 to 50 of 1201")
 	script[bool](b, "history.back(), true")
 	b.await("#answer", "exact as of "+local(end))
-	require.Equal(t, "m", b.text("#query"))
+	require.Equal(t, "m", b.text(editor))
 	require.True(t, script[bool](b, `document.querySelector("#exact").checked`))
 
 	// Summaries are sorted, paged and found among all of them.
@@ -86,9 +92,8 @@ func TestTheStatusPageInABrowser(t *testing.T) {
 	script[bool](b, `getSelection().removeAllRanges(), true`)
 
 	act(b, chromedp.EmulateViewport(360, 740))
-	rig.Until(t, "the graph is drawn again", func() bool { return script[int](b, `document.querySelector(".graph").viewBox.baseVal.width`) < 360 })
-	require.Empty(t, script[[]string](b, `[document.documentElement, ...document.querySelectorAll("section, .scroll")]
-		.filter((e) => e.scrollWidth > e.clientWidth).map((e) => e.id || e.tagName)`), "these scroll sideways on a phone")
+	b.awaitScript(`document.querySelector(".graph canvas").clientWidth < 360`)
+	b.requireNoSidewaysScroll()
 	b.picture("phone")
 	act(b, chromedp.EmulateViewport(1400, 1000))
 
@@ -147,6 +152,9 @@ func TestThePageCancelsOnlyWithTheAdminToken(t *testing.T) {
 	b.await("#cancelled", "has been stopped")
 	require.Contains(t, (<-reply).Body, "an operator has stopped this query")
 	b.await("#costly", "an operator has stopped this query")
+	b.await("#costly th", "Work in all ↓")
+	b.click("#costly [data-key=runs]")
+	b.await("#costly th", "Runs ↓")
 	b.picture("costly")
 }
 
@@ -170,5 +178,51 @@ groups:
 	b.enter("#rule-filter", "stuck")
 	b.await("#rules tr:nth-child(2)", "CraneStuck")
 	b.click("#rules button")
-	require.Equal(t, "m", b.text("#query"))
+	require.Equal(t, "m", b.text(editor))
+}
+
+func TestThePageShowsACrashButNoOrderlyRestart(t *testing.T) {
+	rig.Parallel(t)
+	b := newBrowser(t)
+	c := rig.Start(t, rig.Options{})
+	crashed, stopped := c.Nodes[0], c.Nodes[1]
+	crashed.Kill()
+	c.Restart(crashed)
+	c.AwaitWhole()
+	stopped.Signal(syscall.SIGTERM)
+	require.Zero(t, stopped.ExitCode())
+	c.Restart(stopped)
+	c.AwaitWhole()
+
+	act(b, chromedp.Navigate(c.URL))
+	b.await("#health", "Restarted after a crash or a kill: "+crashed.ID+" at ")
+	b.await("#fleet", "1 back after a crash")
+	require.NotContains(t, b.text("#health"), stopped.ID+" at ")
+	b.picture("crashed")
+}
+
+func TestThePageForgetsAnotherClustersPlanVersions(t *testing.T) {
+	rig.Parallel(t)
+	b := newBrowser(t)
+	withPins := func(queries ...string) *url.URL {
+		c := rig.Start(t, rig.Options{Nodes: 1})
+		for _, query := range queries {
+			rig.Decode[any](t, c.Post("/api/v1/admin/plan/pin", url.Values{"query": {query}}))
+		}
+		return &url.URL{Scheme: "http", Host: c.Gateways[0].HTTP}
+	}
+	var gateway atomic.Pointer[url.URL]
+	gateway.Store(withPins("sum(former_a)", "sum(former_b)"))
+	address := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(gateway.Load()) }})
+	t.Cleanup(address.Close)
+
+	act(b, chromedp.Navigate(address.URL))
+	b.await("#versions", "Version 2")
+	b.press(`[data-version="1"] summary`)
+	b.await("#versions", "former_a")
+	gateway.Store(withPins("sum(latter)"))
+	b.awaitScript(`document.querySelectorAll("#versions details").length === 1`)
+	b.press(`[data-version="1"] summary`)
+	b.await("#versions", "latter")
+	require.NotContains(t, b.text("#versions"), "former")
 }

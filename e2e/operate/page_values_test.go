@@ -27,19 +27,28 @@ func TestThePageShowsValuesAsTheyAre(t *testing.T) {
 		b.await("#answer", "as of")
 	}
 	for _, want := range []struct{ value, shows string }{
-		{"1234567384", "1.5B"}, {"0.00000123", "1.5e-6"}, {"18000000000000000000", "1.5e+19"},
-		{"-Inf", "are not drawn"}, {"NaN", "are not drawn"},
+		{"1234567384", "to 1.5G"}, {"0.00000123", "to 1.5e-6"}, {"18000000000000000000", "to 2.0e+19"},
 	} {
 		graph("vector("+want.value+")", 300)
-		b.await("#answer", want.shows)
-		script[bool](b, `document.querySelector(".graph").dispatchEvent(new PointerEvent("pointermove"))`)
+		require.Contains(t, b.axis(), want.shows)
+		b.pointAt(0.5)
 		b.await(".tip", "\n"+want.value+" {}")
+	}
+	for _, value := range []string{"-Inf", "NaN"} {
+		graph("vector("+value+")", 300)
+		b.await("#answer", "only "+value+", which a graph cannot show")
+		b.await(".listing .number", value)
+
+		b.open(c.URL + "/#range=300&end=900&query=" + url.QueryEscape("vector(time()) == 900 or vector("+value+")"))
+		b.await("#answer", "20 of the values are not finite numbers, and are not drawn")
+		b.pointAt(0.1)
+		b.await(".tip", "\n"+value+" {}")
 	}
 
 	now := rig.Now(second)
 	c.Write(manySeries(1, `young{i="%d"}`, now-20*second, now, second)...)
 	graph("young", 604800)
-	b.await("#answer .legend", "young")
+	b.await("#answer .listing", "young")
 
 	b.click("#run")
 	b.open(script[string](b, "location.href"))
@@ -48,6 +57,13 @@ func TestThePageShowsValuesAsTheyAre(t *testing.T) {
 
 	graph("young[20s]", 0)
 	b.await("#answer", "samples of young")
+
+	// A range that the list lacks stays, also for the next run.
+	graph("young", 60)
+	b.click("#run")
+	b.await("#answer", "step 1 s")
+	require.Equal(t, "60", b.linked("range"))
+	require.Equal(t, "1 min", b.text("#range :checked"))
 }
 
 func TestThePageSaysWhoseARuleIsAndAsksAsThatTenant(t *testing.T) {
@@ -65,9 +81,9 @@ func TestThePageSaysWhoseARuleIsAndAsksAsThatTenant(t *testing.T) {
 	b.await("#alerts", "0.9996")
 	require.Contains(t, c.Run("rules", "list").Out, `[shop] {alertname="Low"`)
 	script[bool](b, `document.querySelector("#rules button").click(), document.querySelector("#run").click(), true`)
-	b.await("#answer .legend", "shop0")
+	b.await("#answer .listing", "shop0")
 	b.open(script[string](b, "location.href"))
-	b.await("#answer .legend", "shop0")
+	b.await("#answer .listing", "shop0")
 	require.Equal(t, "shop", b.text("#tenant"))
 	b.picture("tenant")
 }

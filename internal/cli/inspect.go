@@ -78,14 +78,14 @@ func (cmd queriesShowCmd) Run(c console, parent *queriesCmd) error {
 			s.row(q.ID, secondsText(q.Seconds), bytesText(q.Bytes), q.Gateway, askerOf(q), rangeOf(q), q.Text)
 		}
 		if len(l.Recent) > 0 {
-			s.section("IN ALL", "RUNS", "LAST RUN", "TOOK", "SERIES", "SAMPLES", "OUTCOME", "FROM", "RANGE", "QUERY")
+			s.section("WORK", "TIME", "RUNS", "LAST RUN", "TOOK", "SERIES", "SAMPLES", "OUTCOME", "FROM", "RANGE", "QUERY")
 		}
 		for _, q := range l.Recent {
 			series, samples := "?", "?"
 			if q.Path != "" {
 				series, samples = humanize.Comma(q.Series), humanize.Comma(q.Samples)
 			}
-			s.row(secondsText(q.TotalSeconds), q.Runs, timeText(q.Began), secondsText(q.Seconds), series, samples,
+			s.row(secondsText(q.TotalWorkSeconds), secondsText(q.TotalSeconds), q.Runs, timeText(q.Began), secondsText(q.Seconds), series, samples,
 				fmt.Sprintf("%.34s", cmp.Or(q.Error, q.Path, "answered")), askerOf(q.Query), rangeOf(q.Query), q.Text)
 		}
 	})

@@ -40,6 +40,9 @@ func (tenantsListCmd) Run(c console, parent *tenantsCmd) error {
 			if t.AboveQuota {
 				s.line("%s", aboveQuotaText(t))
 			}
+			for _, r := range t.Refusals {
+				s.line("%s last had %s refused at %s: %s.", t.Name, r.Quota, timeText(r.At), r.Why)
+			}
 		}
 	})
 }

@@ -43,6 +43,8 @@ type Member struct {
 	State   State  `json:"state"`
 	// Started is when the process began, by its own clock. It tells two runs apart where they have one PID, as in a container.
 	Started int64 `json:"started_ms,omitempty"`
+	// AfterCrash says that the last process in this folder ended without being told to stop.
+	AfterCrash bool `json:"after_crash,omitempty"`
 	Build
 	// Folder tells a node's data folder from any copy of its files, and stays the same across restarts.
 	Folder int64 `json:"folder,omitempty"`

@@ -29,6 +29,8 @@ var screenshot = flag.String("screenshot", "", "also save the page as this PNG f
 // markup is in every text that a user can choose.
 const markup = "<img src=x>"
 
+func anonymous() string { return "anonymous" }
+
 // halfPushed answers as a gateway would whose version 8 has reached 230 of 400 nodes.
 func halfPushed(t *testing.T) *httptest.Server {
 	st := controlapi.ClusterStatus{PlanVersion: 8, Copies: 3, Shards: []controlapi.ShardStatus{}}
@@ -49,7 +51,7 @@ func halfPushed(t *testing.T) *httptest.Server {
 		History:   []plan.Event{{Version: 8, Counts: map[string]int{"add": 1}, Changes: []plan.EventChange{{Kind: "add", Expr: "change" + markup}}}},
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/", web.Handler(func() string { return "anonymous" }))
+	mux.Handle("/", web.Handler(anonymous))
 	reply := func(path string, body func(*http.Request) any) {
 		mux.HandleFunc("/api/v1/"+path, func(w http.ResponseWriter, r *http.Request) { _ = json.NewEncoder(w).Encode(body(r)) })
 	}
@@ -57,7 +59,7 @@ func halfPushed(t *testing.T) *httptest.Server {
 	reply("plan", func(*http.Request) any { return report })
 	costly := running.Query{Text: "costly" + markup, Dashboard: "asker" + markup, Error: "error" + markup}
 	reply("queries", func(*http.Request) any {
-		return running.Merge([]running.List{{Running: []running.Query{costly}, Recent: []running.Costly{{Query: costly}}}}, 1)
+		return running.Merge([]running.List{{Running: []running.Query{costly}, Recent: []running.Costly{{Query: costly}}}}, running.ByWork, 1)
 	})
 	reply("status/tsdb", func(*http.Request) any {
 		lines := []cardinality.Line{{Name: "metric" + markup}}
@@ -102,12 +104,28 @@ func TestPageShowsAHalfPushAndKeepsTextAsText(t *testing.T) {
 	require.Equal(t, 170, strings.Count(page, `class="cell behind"`))
 	require.Equal(t, 1, strings.Count(page, `class="cell down"`))
 	require.Equal(t, 2, strings.Count(page, `class="cell unknown"`))
-	for _, want := range []string{"<code>sum(up)</code>", "plan version 7", "still warming", `<path d="M64,`, "width: 40%", "budget is full"} {
+	for _, want := range []string{"<code>sum(up)</code>", "plan version 7", "still warming", "Graph of 1 series, from 0 to 1.0", "width: 40%", "budget is full"} {
 		require.Contains(t, page, want)
 	}
 	for _, place := range []string{"summary", "dashboard", "miss", "change", "costly", "asker", "error", "metric", `label="`} {
 		require.Contains(t, page, place+html.EscapeString(markup))
 	}
 	require.NotContains(t, page, "<img")
-	require.NotContains(t, page, "NaN")
+	require.Equal(t, 1, strings.Count(page, "NaN"), "only the legend's last value is one")
+}
+
+func TestAssetsAreCompressedAndNotSentTwice(t *testing.T) {
+	get := func(path, etag string) *httptest.ResponseRecorder {
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)
+		r.Header.Set("Accept-Encoding", "gzip")
+		r.Header.Set("If-None-Match", etag)
+		web.Handler(anonymous).ServeHTTP(w, r)
+		return w
+	}
+	first := get("/assets/lib/codemirror.js", "")
+	require.Equal(t, "gzip", first.Header().Get("Content-Encoding"))
+	require.Equal(t, http.StatusNotModified, get("/assets/lib/codemirror.js", first.Header().Get("ETag")).Code)
+	require.Equal(t, http.StatusOK, get("/assets/lib/uplot.js", first.Header().Get("ETag")).Code)
+	require.Equal(t, http.StatusNotFound, get("/assets/lib", "").Code)
+	require.NotEqual(t, get("/", "").Header().Get("Content-Security-Policy"), get("/", "").Header().Get("Content-Security-Policy"))
 }

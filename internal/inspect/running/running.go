@@ -16,12 +16,13 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
-	// A query is costly from this much time, or this many raw samples.
+	// A query is costly from this much time or work, or this many raw samples.
 	costlyTime, costlySamples = 100 * time.Millisecond, 10_000_000
 	// Remember is how long a costly query is listed after its last run.
 	Remember = 15 * time.Minute
@@ -67,13 +68,15 @@ type Costly struct {
 	Query
 	Runs         int64   `json:"runs"`
 	TotalSeconds float64 `json:"total_seconds"`
+	// TotalWorkSeconds is the time of cores, on the nodes and the gateway. See Entry.work.
+	TotalWorkSeconds float64 `json:"total_work_seconds"`
 }
 
 // List is the JSON of GET /api/v1/queries.
 type List struct {
 	Total   int      `json:"total_running"`
 	Running []Query  `json:"running"` // the oldest first
-	Recent  []Costly `json:"recent"`  // the most time in all first
+	Recent  []Costly `json:"recent"`  // in the Order asked for
 	Silent  []string `json:"silent_gateways"`
 }
 
@@ -150,13 +153,26 @@ func (e *Entry) End(err error) {
 	if t.Ended != nil {
 		t.Ended(e.query.Tenants, e.query.Dashboard, now.Sub(e.began))
 	}
-	if now.Sub(e.began) >= costlyTime || e.query.Samples >= costlySamples {
+	work := e.work(err)
+	if max(now.Sub(e.began), work) >= costlyTime || e.query.Samples >= costlySamples {
 		q := e.describe(now)
 		if err != nil {
 			q.Error = shorten(err.Error())
 		}
-		t.remember(q, now)
+		t.remember(Costly{Query: q, Runs: 1, TotalSeconds: q.Seconds, TotalWorkSeconds: work.Seconds()}, now)
 	}
+}
+
+// work is the time that cores spent on a query that has ended, without its time in queues.
+// Nodes report none for a look-up or for a read that was cut short, so there the wait for the nodes stands in.
+func (e *Entry) work(err error) time.Duration {
+	b := e.watch.Breakdown()
+	work := b.AllNodes + b.Spent[timing.Merge] + b.Spent[timing.Evaluate] + b.Spent[timing.Encode]
+	evaluated := e.query.Path != ""
+	if !evaluated && fault.KindOf(err) != fault.KindRefused {
+		work += b.Spent[timing.Network]
+	}
+	return work
 }
 
 func shorten(text string) string {
@@ -177,12 +193,22 @@ func (c *Costly) expired(now time.Time) bool {
 	return now.UnixMilli()-c.Began-int64(1000*c.Seconds) > Remember.Milliseconds()
 }
 
+// add counts further runs of the same query.
+func (c *Costly) add(more Costly) {
+	c.Runs += more.Runs
+	c.TotalSeconds += more.TotalSeconds
+	c.TotalWorkSeconds += more.TotalWorkSeconds
+	if more.Began >= c.Began {
+		c.Query = more.Query
+	}
+}
+
 // remember makes room by forgetting what has expired, or else the cheapest.
-func (t *Table) remember(q Query, now time.Time) {
+func (t *Table) remember(run Costly, now time.Time) {
 	t.costlyMu.Lock()
 	defer t.costlyMu.Unlock()
-	if c := t.costly[keyOf(&q)]; c != nil && !c.expired(now) {
-		*c = Costly{q, c.Runs + 1, c.TotalSeconds + q.Seconds}
+	if c := t.costly[keyOf(&run.Query)]; c != nil && !c.expired(now) {
+		c.add(run)
 		return
 	}
 	if len(t.costly) >= MaxListed {
@@ -191,13 +217,13 @@ func (t *Table) remember(q Query, now time.Time) {
 			if c.expired(now) {
 				least = c
 				break
-			} else if least == nil || c.TotalSeconds < least.TotalSeconds {
+			} else if least == nil || c.TotalWorkSeconds < least.TotalWorkSeconds {
 				least = c
 			}
 		}
 		delete(t.costly, keyOf(&least.Query))
 	}
-	t.costly[keyOf(&q)] = &Costly{q, 1, q.Seconds}
+	t.costly[keyOf(&run.Query)] = &run
 }
 
 // Stop cancels a query, and describes it with its whole text. It returns false if that is not here, or has been evaluated.
@@ -243,7 +269,7 @@ func (t *Table) List(asker tenant.Scope) (l List) {
 }
 
 // Merge joins the gateways' lists, and keeps at most limit of each kind.
-func Merge(lists []List, limit int) List {
+func Merge(lists []List, order Order, limit int) List {
 	all, places := List{Running: []Query{}, Recent: []Costly{}, Silent: []string{}}, map[key]int{}
 	for _, l := range lists {
 		all.Total = all.Total + l.Total
@@ -254,16 +280,11 @@ func Merge(lists []List, limit int) List {
 			if !seen {
 				i, places[keyOf(&c.Query)], all.Recent = len(all.Recent), len(all.Recent), append(all.Recent, Costly{Query: c.Query})
 			}
-			sum := &all.Recent[i]
-			sum.Runs = sum.Runs + c.Runs
-			sum.TotalSeconds = sum.TotalSeconds + c.TotalSeconds
-			if c.Began > sum.Began {
-				sum.Query = c.Query
-			}
+			all.Recent[i].add(c)
 		}
 	}
 	slices.SortFunc(all.Running, func(a, b Query) int { return cmp.Compare(b.Seconds, a.Seconds) })
-	slices.SortFunc(all.Recent, func(a, b Costly) int { return cmp.Compare(b.TotalSeconds, a.TotalSeconds) })
+	slices.SortFunc(all.Recent, order.compare)
 	all.Running = all.Running[:min(len(all.Running), limit)]
 	all.Recent = all.Recent[:min(len(all.Recent), limit)]
 	return all

@@ -31,9 +31,10 @@ var queriesMethod = rpc.Method{Name: "gateway.queries", Lane: rpc.Bulk}
 
 // queriesRequest asks for the list, or if Stop is set, for a list of only the query that it stopped.
 type queriesRequest struct {
-	Tenants tenant.Scope `json:"tenants!,omitempty"`
-	Stop    string       `json:"stop,omitempty"`
-	Limit   int          `json:"limit"`
+	Tenants tenant.Scope  `json:"tenants!,omitempty"`
+	Stop    string        `json:"stop,omitempty"`
+	Limit   int           `json:"limit"`
+	Sort    running.Order `json:"sort,omitempty"`
 }
 
 // queries serves the running and costly queries of all gateways.
@@ -53,7 +54,7 @@ func (q queries) mount(s *api.Server) {
 
 func (q queries) own(req queriesRequest) (l running.List) {
 	if req.Stop == "" {
-		return running.Merge([]running.List{q.table.List(req.Tenants)}, req.Limit)
+		return running.Merge([]running.List{q.table.List(req.Tenants)}, req.Sort, req.Limit)
 	}
 	if stopped, ok := q.table.Stop(req.Tenants, req.Stop); ok {
 		q.process.Logger.Warn("an operator has stopped a query", "query", fmt.Sprintf("%.2000s", stopped.Text), "dashboard", stopped.Dashboard, "seconds", stopped.Seconds)
@@ -83,7 +84,7 @@ func (q queries) askAll(ctx context.Context, req queriesRequest) running.List {
 		}
 		lists = append(lists, list)
 	}
-	return running.Merge(append(lists, q.own(req)), req.Limit)
+	return running.Merge(append(lists, q.own(req)), req.Sort, req.Limit)
 }
 
 func (q queries) list(_ http.ResponseWriter, r *http.Request) (any, error) {
@@ -95,7 +96,11 @@ func (q queries) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return q.askAll(r.Context(), queriesRequest{Tenants: tenants, Limit: limit}), nil
+	order := cmp.Or(running.Order(r.FormValue("sort")), running.ByWork)
+	if !slices.Contains(running.Orders(), order) {
+		return nil, fault.Invalid("sort must be one of %v", running.Orders())
+	}
+	return q.askAll(r.Context(), queriesRequest{Tenants: tenants, Limit: limit, Sort: order}), nil
 }
 
 func (q queries) cancel(_ http.ResponseWriter, r *http.Request) (any, error) {

@@ -47,6 +47,7 @@ type usageReply struct {
 type tenantRates struct {
 	Tenant tenant.ID `json:"tenant"`
 	usage.Rates
+	Refusals []usage.Refusal `json:"refusals,omitempty"`
 }
 
 // tenants serves the list of tenants, and the command that sets their quotas. It is a prometheus.Collector of their sizes.
@@ -82,7 +83,7 @@ func (t *tenants) own(req usageRequest) (reply usageReply) {
 		return reply
 	}
 	for id, rates := range t.meter.Rates(req.Tenants) {
-		reply.Rates = append(reply.Rates, tenantRates{id, rates})
+		reply.Rates = append(reply.Rates, tenantRates{id, rates, t.meter.Refusals(id)})
 	}
 	return reply
 }
@@ -155,9 +156,10 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 	for _, reply := range replies {
 		for _, x := range reply.Rates {
 			const oncePerDay = 1.0 / 86400
-			if x.Samples+x.Queries > oncePerDay {
+			if x.Samples+x.Queries > oncePerDay || len(x.Refusals) > 0 {
 				line := lineOf(x.Tenant)
 				line.Rates = line.Plus(x.Rates)
+				line.Refusals = usage.Latest(append(line.Refusals, x.Refusals...))
 			}
 		}
 	}

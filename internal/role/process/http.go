@@ -143,6 +143,7 @@ type Mortal interface {
 // Serve answers HTTP until ctx ends or the part does.
 func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) error {
 	server, failed := handler.HTTPServer(), make(chan error, 1)
+	p.markRun(servingLength)
 	var door door
 	door.guard(server)
 	go func() { failed <- server.Serve(p.listener) }()
@@ -161,6 +162,9 @@ func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) e
 	case err = <-failed:
 	}
 	p.stopping.Store(true)
+	if err == nil {
+		p.markRun(stoppedLength)
+	}
 	timeout := drainTimeout
 	orderly := err == nil && !errors.Is(context.Cause(ctx), ErrAllStopping)
 	if orderly && p.Farewell.Stay != nil {

@@ -132,6 +132,9 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	p.Logger = cfg.Logger.With("member", p.Self.ID)
 	p.Server.SetLogger(p.Logger)
 	p.Logger.Info("listening", "http", p.listener.Addr().String(), "cluster", p.Server.Addr())
+	if p.Self.AfterCrash {
+		p.Logger.Warn("the last process in this folder crashed or was killed")
+	}
 	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	rpc.RegisterMetrics(p.Registry, p.Server, p.Pool)
 	if role != cluster.Controller {
@@ -154,11 +157,12 @@ func (p *Process) claimFolder() error {
 	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
 		return err
 	}
-	lock, _, err := fileutil.Flock(filepath.Join(p.Dir, "lock"))
+	lock, _, err := fileutil.Flock(filepath.Join(p.Dir, lockFile))
 	if err != nil {
 		return fmt.Errorf("%s is in use by another process: %w", p.Dir, err)
 	}
 	p.closers = slices.Insert(p.closers, 0, lock.Release)
+	p.Self.AfterCrash = p.lastRunCrashed()
 	if p.Level, err = level.Open(p.Dir, p.mayRaiseLevel()); err != nil {
 		return err
 	}

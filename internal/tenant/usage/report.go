@@ -22,6 +22,8 @@ type Tenant struct {
 	// AboveQuota is true if Series is. AboveSince is then 0 for the first seconds, and until an upgrade from 0.5.0 is finalized.
 	AboveQuota bool  `json:"above_quota,omitempty"`
 	AboveSince int64 `json:"above_since_ms,omitempty"`
+	// Refusals has the last one of each quota, if that was in the last 15 minutes.
+	Refusals []Refusal `json:"refusals,omitempty"`
 }
 
 // Costs is the JSON of GET /api/v1/tenants/costs.

@@ -41,6 +41,8 @@ type tally struct {
 	total  Rates
 	recent Rates // decayed up to at
 	at     time.Time
+
+	refusals []Refusal // of a tenant, one for each quota
 }
 
 func (t *tally) decayed(now time.Time) Rates {

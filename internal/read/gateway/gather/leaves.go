@@ -183,6 +183,8 @@ func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 				r.offers.capacity = l.q.Capacity
 			}
 			err := r.run(ctx)
+			timing.Of(ctx).AddWork(l.worked)
+			l.worked = 0
 			if l.q.Fetched != nil {
 				*l.q.Fetched += int64(r.offers.fetched)
 			}
@@ -215,6 +217,7 @@ type leaves struct {
 	reads   []leafRead
 	seed    uint64
 	arrived time.Duration
+	worked  time.Duration // by all nodes, for the replies of the present round
 	forView bool // it is a shared round, which reads nothing but its summary
 
 	news queryNews
@@ -449,6 +452,7 @@ func (l *leaves) decode(reply []byte, items []item) ([]answer, error) {
 	if len(resp.Answers) != len(items) {
 		return nil, fmt.Errorf("%d answers to %d reads", len(resp.Answers), len(items))
 	}
+	l.worked += resp.Worked
 	answers := make([]answer, len(items))
 	for k := range answers {
 		a := &resp.Answers[k]

@@ -1,7 +1,7 @@
 // Package timing divides the time of one query among its stages, so that they add up to the whole.
 //
 // A Watch travels in the query's context. Whoever ends a stage calls Lap, which gives that stage the time since the last
-// call. The result is sent as a Server-Timing header, which Parse reads back.
+// call. The result is sent as a Server-Timing header, which ParseHeader reads back.
 package timing
 
 import (
@@ -43,6 +43,8 @@ type Breakdown struct {
 	Node  string // whose reply was waited for longest
 	// Frames were sent to nodes, and their replies had Bytes.
 	Frames, Bytes int64
+	// AllNodes sums the work of every core of every node that replied. It is no stage, and may exceed the total.
+	AllNodes time.Duration
 }
 
 // Total sums the stages.
@@ -66,6 +68,10 @@ func (b *Breakdown) Header() string {
 	if b.Node != "" {
 		out = append(strconv.AppendQuoteToASCII(append(out, "node;desc="...), b.Node), ", "...)
 	}
+	if b.AllNodes > 0 {
+		out = strconv.AppendInt(append(out, "all_nodes_us;desc="...), b.AllNodes.Microseconds(), 10)
+		out = append(out, ", "...)
+	}
 	out = strconv.AppendInt(append(out, "frames;desc="...), b.Frames, 10)
 	return string(strconv.AppendInt(append(out, ", bytes;desc="...), b.Bytes, 10))
 }
@@ -80,6 +86,8 @@ func ParseHeader(header string) (b Breakdown) {
 			b.Spent[s], _ = time.ParseDuration(value + "ms")
 		case name == "node":
 			b.Node, _ = strconv.Unquote(value)
+		case name == "all_nodes_us":
+			b.AllNodes, _ = time.ParseDuration(value + "us")
 		case name == "frames":
 			b.Frames, _ = strconv.ParseInt(value, 10, 64)
 		case name == "bytes":
@@ -157,6 +165,16 @@ func (w *Watch) Explain(r RoundTiming) {
 	move(Retry, r.Late)
 }
 
+// AddWork adds to AllNodes.
+func (w *Watch) AddWork(d time.Duration) {
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.b.AllNodes += d
+}
+
 // Adopt is Lap for a wait in which another gateway did the work, and spent what b says. The rest goes to s.
 func (w *Watch) Adopt(b Breakdown, s Stage) {
 	left := w.Lap(s)
@@ -168,6 +186,7 @@ func (w *Watch) Adopt(b Breakdown, s Stage) {
 	w.b.Node = b.Node
 	w.b.Frames = w.b.Frames + b.Frames
 	w.b.Bytes = w.b.Bytes + b.Bytes
+	w.b.AllNodes += b.AllNodes
 	for to, d := range b.Spent {
 		d = min(d, left)
 		w.b.Spent[s] -= d

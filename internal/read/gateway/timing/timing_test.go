@@ -22,9 +22,10 @@ func TestStagesAddUpAndSurviveTheHeader(t *testing.T) {
 		lap(Merge, 7*ms)
 		// The gateway was busy for most of this node's work.
 		w.Explain(RoundTiming{Blocked: lap(Network, 2*ms), Frames: 1, Bytes: 10, Node: "quick", Work: 6 * ms})
+		w.AddWork(40 * time.Millisecond)
 		b := w.Breakdown()
 		require.Equal(t, 29*ms+ms/4, b.Total())
-		require.Equal(t, `parse;dur=0.25, retry;dur=5, network;dur=3, node_wait;dur=4, node_work;dur=10, merge;dur=7, node;desc="slow", frames;desc=4, bytes;desc=110`, b.Header())
+		require.Equal(t, `parse;dur=0.25, retry;dur=5, network;dur=3, node_wait;dur=4, node_work;dur=10, merge;dur=7, node;desc="slow", all_nodes_us;desc=40000, frames;desc=4, bytes;desc=110`, b.Header())
 		require.Equal(t, b, ParseHeader("proxy;dur=1, "+b.Header()))
 	})
 }

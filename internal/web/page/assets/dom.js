@@ -38,6 +38,11 @@ export function update(id, ...children) {
   if (held || pressed || el("div", "", ...children).innerHTML === panel.innerHTML) return;
   const key = panel.querySelector(":focus")?.getAttribute("data-key");
   panel.replaceChildren(...children);
+  focusOn(panel, key);
+}
+
+/** @param {HTMLElement} panel @param {string | null | undefined} key of a button in it */
+export function focusOn(panel, key) {
   if (key) /** @type {HTMLElement | null} */ (panel.querySelector(`[data-key="${CSS.escape(key)}"]`))?.focus({ preventScroll: true });
 }
 
@@ -53,7 +58,7 @@ export function table(headings, rows, ifEmpty) {
   return el("table", headings.length > 3 ? "cards" : "", el("tr", "", ...head), ...rows.map((cells) => el("tr", "", ...cells.map(cell))));
 }
 
-/** @param {string} text @param {string} key by which it keeps the focus across updates @param {() => void} action */
+/** @param {string} text @param {string} key by which it keeps the focus across updates @param {(click: MouseEvent) => void} action */
 export function button(text, key, action) {
   const b = el("button", "plain", text);
   b.type = "button";
@@ -61,6 +66,9 @@ export function button(text, key, action) {
   b.addEventListener("click", action);
   return b;
 }
+
+/** @param {string} title @param {string} key @param {boolean} chosen @param {boolean} rising @param {() => void} choose */
+export const sortHeading = (title, key, chosen, rising, choose) => button(chosen ? `${title} ${rising ? "↑" : "↓"}` : title, key, choose);
 
 /** @param {unknown} err */
 export const messageOf = (err) => (err instanceof Error ? err.message : String(err));
@@ -96,9 +104,6 @@ export function bytes(n) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(n, 1)) / 10));
   return `${Number((n / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
-
-/** The local date and time, as 2027-01-31 23:59:59. @param {number} ms */
-export const moment = (ms) => new Date(ms - 60_000 * new Date(ms).getTimezoneOffset()).toISOString().slice(0, 19).replace("T", " ");
 
 /** @param {number} seconds */
 export function duration(seconds) {

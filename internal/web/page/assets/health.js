@@ -1,5 +1,7 @@
 // What is wrong with the cluster. An outage is what makes writes or queries fail, and all else is a warning.
 import { el, update } from "./dom.js";
+import { crashedLately } from "./fleet.js";
+import { moment } from "./time.js";
 
 /** @import {Cluster, Plan} from "./api.js" */
 
@@ -30,8 +32,10 @@ export function showHealth(cluster, plan) {
   const names = down.length > 0 ? `Down: ${some(down.map((m) => (m.id.startsWith(m.role) ? m.id : `${m.role} ${m.id}`))).join(", ")}.` : "";
   const short = shards.filter((s) => (s.in_sync ?? []).filter((id) => !gone.has(id)).length < copies).length;
   const failing = outages(cluster);
+  const crashed = members.filter(crashedLately).map((m) => `${m.id} at ${moment(m.started_ms ?? 0)}`);
   const warnings = [
     failing.length === 0 && [names, short > 0 ? `${short} of ${shards.length} shards have fewer than ${copies} live copies in sync. Writes and queries go on.` : ""].join(" ").trim(),
+    crashed.length > 0 && `Restarted after a crash or a kill: ${some(crashed).join(", ")}.`,
     cluster.note,
     ...(cluster.waits ?? []),
     ...some(members.flatMap((m) => [...(m.troubles ?? []), ...(m.notices ?? [])].map((text) => `${m.id}: ${text}`))),

@@ -22,15 +22,21 @@ function notify(except) {
   }
 }
 
+/** @param {Record<string, string>} changes an empty value removes its key */
+function linkWith(changes) {
+  const link = current();
+  for (const [key, value] of Object.entries(changes)) value ? link.set(key, value) : link.delete(key);
+  return `#${link}`;
+}
+
 /**
- * @param {Record<string, string>} changes an empty value removes its key
+ * @param {Record<string, string>} changes as for linkWith
  * @param {{replace?: boolean, except?: () => void}} [how] whether to add no step to the history, and a listener that knows already
  */
 export function go(changes, { replace, except } = {}) {
-  const link = current();
-  for (const [key, value] of Object.entries(changes)) value ? link.set(key, value) : link.delete(key);
-  if (String(link) === String(current())) return;
-  history[replace ? "replaceState" : "pushState"](null, "", `#${link}`);
+  const link = linkWith(changes);
+  if (link === linkWith({})) return;
+  history[replace ? "replaceState" : "pushState"](null, "", link);
   notify(except);
 }
 

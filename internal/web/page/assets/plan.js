@@ -1,7 +1,9 @@
 // The plan's versions, and the misses.
 import { getChanges } from "./api.js";
-import { button, byId, code, compact, el, fill, messageOf, moment, table, tag, tight, update } from "./dom.js";
+import { button, byId, code, compact, el, fill, messageOf, table, tag, tight, update } from "./dom.js";
+import { read } from "./link.js";
 import { summaryLink } from "./summaries.js";
+import { moment } from "./time.js";
 
 /** @import {Plan, Version} from "./api.js" */
 
@@ -30,17 +32,24 @@ function version(v) {
       el("span", "faint", first ? ` ${v.changes.length > 1 ? "such as " : ""}${first.expr.replace(/^(.{80}).+/s, "$1…")}: ${first.reason}` : "")),
     place);
   item.dataset.version = String(v.version);
+  item.dataset.identity = identityOf(v);
   item.addEventListener("toggle", () => loadChanges(v, 0, place), { once: true });
   return item;
 }
 
+/** Another cluster's version may have the same number, but not the same time. @param {Version} v */
+const identityOf = (v) => `${v.version} ${v.time_ms} ${read("tz")}`;
+
 /** A version never changes, so those on the page stay as the reader has left them. @param {Plan} plan */
 export function showVersions({ history }) {
-  const panel = byId("versions", HTMLElement), newest = Number(panel.querySelector("details")?.dataset.version ?? 0);
-  if (newest === 0) fill("versions", ...(history.length > 0 ? [] : [el("p", "faint", "The plan has not changed yet.")]));
-  panel.prepend(...history.filter((v) => v.version > newest).reverse().map(version));
+  if (history.length === 0) return fill("versions", el("p", "faint", "The plan has not changed yet."));
+  const panel = byId("versions", HTMLElement), listed = new Set(history.map(identityOf));
+  const newest = panel.querySelector("details")?.dataset;
+  const continues = listed.has(newest?.identity ?? "");
+  if (!continues) panel.replaceChildren();
+  panel.prepend(...history.filter((v) => !continues || v.version > Number(newest?.version)).reverse().map(version));
   for (const item of panel.querySelectorAll("details")) {
-    if (!item.open && Number(item.dataset.version) < history[0]?.version) item.remove();
+    if (!item.open && !listed.has(item.dataset.identity ?? "")) item.remove();
   }
 }
 

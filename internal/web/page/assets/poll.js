@@ -1,5 +1,7 @@
 // Fetches each part of the page again and again while it is visible, and says so when one has fallen behind.
-import { byId, el, fill, messageOf, moment } from "./dom.js";
+import { byId, el, fill, messageOf } from "./dom.js";
+import { onLink } from "./link.js";
+import { moment } from "./time.js";
 
 /** @typedef {{name: string, panels: string[], everyMs: number, patienceMs: number}} Part patienceMs is how late it may be */
 
@@ -51,6 +53,7 @@ export function poll(part, get, show) {
   }
   if (parts.push(p) === 1) setInterval(showAges, 500);
   document.addEventListener("visibilitychange", () => document.hidden || refresh());
+  onLink(["tz"], refresh);
   void refresh();
   return () => void refresh();
 }

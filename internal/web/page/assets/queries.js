@@ -1,12 +1,23 @@
 // The running and the recent costly queries of all gateways.
 import { cancelQuery } from "./api.js";
-import { button, byId, bytes, code, compact, duration, el, fill, marked, messageOf, moment, table, tag, tight, update } from "./dom.js";
+import { button, byId, bytes, code, compact, duration, el, fill, marked, messageOf, sortHeading, table, tag, tight, update } from "./dom.js";
+import { go, onLink, read } from "./link.js";
 import { offer } from "./query.js";
 import { summaryLink } from "./summaries.js";
+import { moment } from "./time.js";
 
 /** @import {Queries, Query} from "./api.js" */
 
 const token = byId("token", HTMLInputElement);
+const sorts = { work: "Work in all", time: "Time in all", runs: "Runs", last: "Last run", series: "Series", samples: "Samples read" };
+
+export const costlySort = () => (Object.hasOwn(sorts, read("costly")) ? read("costly") : "work");
+
+/** @param {() => void} refresh */
+export const startQueries = (refresh) => onLink(["costly"], refresh);
+
+/** @param {keyof typeof sorts} key */
+const heading = (key) => sortHeading(sorts[key], key, costlySort() === key, false, () => go({ costly: key }));
 
 /** @param {Query} q */
 async function cancel(q) {
@@ -39,9 +50,12 @@ export function showQueries({ running, total_running, recent, silent_gateways })
       running.map((q) => [...about(q), tight(duration(q.seconds)), tight(bytes(q.bytes)), q.gateway, q.path ? "sending" : button("Cancel", q.id, () => cancel(q))]),
       "No query is running."),
     el("small", "", total_running > running.length ? `The oldest ${running.length} of ${total_running}.` : ""));
-  update("costly", table(["Query", "From", "Range", "In all", "Runs", "Last run", "Took", "Series", "Samples read", "Outcome", ""],
+  const figures = [heading("work"), heading("time"), heading("runs"), heading("last"), "Took", heading("series"), heading("samples")];
+  update("costly", table(["Query", "From", "Range", ...figures, "Outcome", ""],
     recent.map((q) => [
-      ...about(q), ...[duration(q.total_seconds), String(q.runs), moment(q.began_ms), duration(q.seconds), ...[q.series, q.samples].map((n) => (q.path ? compact(n) : "?"))].map((text) => tight(text)),
+      ...about(q),
+      ...[duration(q.total_work_seconds), duration(q.total_seconds), String(q.runs), moment(q.began_ms), duration(q.seconds)].map((text) => tight(text)),
+      ...[q.series, q.samples].map((n) => tight(q.path ? compact(n) : "?")),
       q.error ? el("small", "error", q.error) : tag(q.path ?? "answered"),
       tight(button("edit", `edit ${q.id}`, () => offer(q.query, tenantsOf(q))), " ", summaryLink("summaries", q.query)),
     ]),

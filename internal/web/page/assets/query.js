@@ -1,156 +1,213 @@
-// The query box: asks as Grafana would, and shows the answer with where each leaf came from.
-import { getAnswer } from "./api.js";
-import { button, byId, code, compact, el, fill, messageOf, moment, numberOf, table, tag, tight } from "./dom.js";
-import { graph } from "./graph.js";
+// The query form. The link holds what was asked: each control changes the link, and the form and the answer follow it.
+import { ask, leavesTable, truncated } from "./answer.js";
+import { startBrowsing } from "./browse.js";
+import { button, byId, code, duration, el, fill, messageOf, tag } from "./dom.js";
+import { newEditor } from "./editor.js";
 import { go, onLink, read } from "./link.js";
-import { summaryLink } from "./summaries.js";
+import { newView } from "./listing.js";
+import { clampLength, now, scaled, shifted } from "./range.js";
+import { graphResult, tableResult } from "./result.js";
+import { spikesNote } from "./spikes.js";
+import { defaultTenant, linkedTenant, showTenant, tenantField, typedTenant } from "./tenant.js";
+import { moment, parseWallClock, wallClock } from "./time.js";
 
-/** @import {Answer, Leaf, Series} from "./api.js" */
+/** @import {Range} from "./range.js" */
+/** @import {Result} from "./result.js" */
 
-/** @typedef {{start: number, end: number, step: number}} Range in seconds */
+const usualLimit = 200, highLimit = 5000, usualLength = 3600;
+const form = byId("ask", HTMLFormElement), answerBox = byId("answer", HTMLElement);
+const length = byId("range", HTMLSelectElement), exact = byId("exact", HTMLInputElement), until = byId("end", HTMLInputElement);
+const step = byId("step", HTMLSelectElement), zoomedLength = new Option();
+const editor = newEditor(byId("query", HTMLElement), namesScope, () => form.requestSubmit());
 
-const maxSeries = 200, truncated = "results truncated due to limit";
-const form = byId("ask", HTMLFormElement), text = byId("query", HTMLTextAreaElement);
-const span = byId("range", HTMLSelectElement), exact = byId("exact", HTMLInputElement), until = byId("end", HTMLInputElement);
-const tenant = byId("tenant", HTMLInputElement), answerBox = byId("answer", HTMLElement);
-/** Whom the reader's token is for, or else the default tenant. */
-const ownTenants = byId("own-tenants", HTMLMetaElement).content;
+/** @type {Record<string, (range: Range) => Range>} */
+const moves = {
+  "earlier": (r) => shifted(r, -0.5),
+  "later": (r) => shifted(r, 0.5),
+  "zoom-in": (r) => (isUntilNow() ? shifted(scaled(r, 0.5), 1) : scaled(r, 0.5)), // A graph until now stays so.
+  "zoom-out": (r) => scaled(r, 2),
+};
+
 let running = new AbortController();
-/** Draws the answer on show again, for a new width. @type {(() => void) | undefined} */
-let redraw;
-/** The time that the link has put into the field. An hour of local time repeats in autumn, so the field's text can lose it. */
-let linked = { text: "", seconds: 0 };
+/** The reader's choices for one query. */
+let chosen = { query: "", limit: usualLimit, view: newView() };
+/** @type {Result} */
+let shown = { parts: [] };
 
-/** @param {Series} series */
-function nameOf({ metric: { __name__: name = "", ...rest } }) {
-  return `${name}{${Object.entries(rest).map(([k, v]) => `${k}=${JSON.stringify(v)}`).join(", ")}}`;
+/** The page's own links always have a time, so that they show others what this reader saw. One that has none ends now. */
+function linkedEnd() {
+  const end = Math.floor(Number(read("end")));
+  return end > 0 && end < 1e11 ? end : undefined;
 }
 
-/** A native histogram shows as its count. @param {Series} series @returns {import("./graph.js").Line} */
-function lineOf(series) {
-  const points = [...(series.values ?? []), ...(series.histograms ?? []).map(([t, h]) => /** @type {const} */ ([t, h.count]))];
-  const name = nameOf(series) + (series.histograms ? " (count of the histogram)" : "");
-  return { name, points: points.sort(([a], [b]) => a - b).map(([t, v]) => [t, numberOf(v)]) };
+/** Whether the next run ends at its own time, whichever time the link has. */
+const isUntilNow = () => linkedEnd() === undefined || read("now") === "true";
+
+/** @returns {Range} */
+function linkedRange() {
+  const end = linkedEnd() ?? now(), seconds = Number(read("range") || usualLength);
+  if (seconds === 0) return { start: end, end };
+  return { start: end - (seconds > 0 ? clampLength(seconds) : usualLength), end };
 }
 
-/** @param {Series} s */
-const valueOf = (s) => s.value?.[1] ?? (s.histogram ? `histogram, count ${s.histogram[1].count}` : JSON.stringify(s.values ?? s.histograms));
-
-/** @param {Answer["data"]} data @param {Range} range */
-function result(data, range) {
-  if (data.resultType !== "matrix" && data.resultType !== "vector") return el("p", "", code(String(data.result[1])));
-  const series = data.result;
-  if (range.end > range.start && series.length > 0) return graph(series.map(lineOf), range, answerBox.clientWidth);
-  return el("div", "scroll", table(["Series", "Value"], series.map((s) => [code(nameOf(s)), code(valueOf(s))]), "No series."));
+/** Where to look for names: as the next run would. @returns {import("./lookup.js").Scope} */
+function namesScope() {
+  const { start, end } = linkedRange();
+  return { tenant: typedTenant(), start, end: isUntilNow() ? now() : end };
 }
 
-/**
- * A leaf of raw samples ends in the step by which they are kept, such as `[30s]`, whatever the query's own window is.
- * @param {Leaf} leaf
- */
-function leafName({ expr }) {
-  const selector = expr.replace(/\[\w+\]$/, "");
-  return selector === expr ? code(expr) : el("span", "", "samples of ", code(selector));
+/** @param {Result} next */
+function display(next) {
+  shown.free?.();
+  shown = next;
+  fill("answer", ...next.parts);
+  next.draw?.();
 }
 
-/** @param {Leaf} leaf */
-function explanation({ expr, summary, coverage, reason = "", cached_steps }) {
-  const covers = coverage ? `, which covers ${coverage.from > 0 ? moment(coverage.from) : "all"} to ${coverage.to > Date.now() ? "now" : moment(coverage.to)}` : "";
-  const cached = cached_steps ? `; ${cached_steps} steps from the validated cache` : "";
-  return summary ? el("span", "", summaryLink(`summary ${summary}`, String(summary)), covers + cached)
-    : el("span", "", `${reason}${cached} `, summaryLink("find its summaries", expr));
+/** @param {number} count of the series that came */
+function truncationNotice(count) {
+  const more = button(`Show up to ${highLimit}`, "show all", () => {
+    chosen.limit = highLimit;
+    void run();
+  });
+  const text = `Only the first ${count} series are shown, and the rest are cut off. Narrow the query, or choose with topk. `;
+  return el("p", "notice", text, chosen.limit < highLimit ? more : "");
 }
 
-/** @param {Answer} answer @param {Range} range @param {number} took */
-function show({ data, tidemark, warnings = [], infos = [] }, range, took) {
-  const cut = `Only the first ${maxSeries} series are shown, and the rest are cut off. Narrow the query, or choose with topk.`;
-  fill("answer",
-    el("p", "", tag(tidemark.path), ` as of ${moment(range.end * 1000)}, plan version ${tidemark.plan_version}, ${took.toFixed(0)} ms`),
-    ...[...warnings, ...infos].map((note) => el("p", "notice", note === truncated ? cut : note)),
-    result(data, range),
-    table(["Leaf", "Path", "Why", "Shards", "Series", "Samples read"],
-      tidemark.leaves.map((l) => [leafName(l), tag(l.path), explanation(l), String(l.shards), tight(compact(l.series)), tight(compact(l.samples))]),
-      "The query reads no series."));
+/** @param {Awaited<ReturnType<typeof ask>>} answer @returns {Result} */
+function resultOf({ data, times }) {
+  if (data.resultType !== "matrix" && data.resultType !== "vector") return { parts: [el("p", "", code(String(data.result[1])))] };
+  return times ? graphResult(data.result, times, chosen.view, moveTo) : tableResult(data.result, chosen.view);
 }
 
-/** @param {number} seconds of a range */
-const stepFor = (seconds) => (seconds ? [15, 30, 120, 600].find((s) => seconds / s <= 1100) ?? 600 : 1);
-
-/** A range does not end on a multiple of a long step, since that would hide the newest samples.
- * @param {number} time @param {number} step */
-const endFor = (time, step) => Math.floor(time / Math.min(step, 15)) * Math.min(step, 15);
-
-/** @param {string} name */
-function showTenant(name) {
-  tenant.value = name || ownTenants;
-  if (tenant.value !== ownTenants) tenant.hidden = false;
-}
-
-/** Runs what the form says. @param {number} time in seconds */
-async function run(time) {
-  running.abort();
-  redraw = undefined;
-  if (!text.value) return fill("answer");
-  const mine = (running = new AbortController());
-  const seconds = Number(span.value), step = stepFor(seconds), end = endFor(time, step), range = { start: end - seconds, end, step };
-  const query = { query: text.value, exact: String(exact.checked), limit: String(maxSeries) };
-  fill("answer", el("p", "busy", "Running… ", button("Stop", "stop", () => {
-    mine.abort();
-    fill("answer", el("p", "faint", "Stopped."));
-  })));
-  const began = performance.now();
-  try {
-    const request = seconds ? { ...query, start: String(range.start), end: String(end), step: String(step) } : { ...query, time: String(end) };
-    const answer = await getAnswer(request, tenant.value, mine.signal);
-    const took = performance.now() - began;
-    (redraw = () => show(answer, range, took))();
-  } catch (err) {
-    if (!mine.signal.aborted) fill("answer", el("p", "error", messageOf(err)));
+/** @param {Awaited<ReturnType<typeof ask>>} answer @param {Range} range @param {number} tookMs */
+function show(answer, range, tookMs) {
+  const { data, times, tidemark, warnings = [], infos = [] } = answer;
+  const result = resultOf(answer), tenant = linkedTenant();
+  const facts = [
+    ` as of ${moment(range.end * 1000)}`, times && `step ${duration(times[1] - times[0])}`, tenant && `tenant ${tenant}`,
+    `plan version ${tidemark.plan_version}`, `${tookMs.toFixed(0)} ms`,
+  ];
+  const about = el("p", "about", tag(tidemark.path), facts.filter(Boolean).join(", "));
+  const notes = [...warnings, ...infos].map((note) => (note === truncated ? truncationNotice(data.result.length) : el("p", "notice", note)));
+  display({ ...result, parts: [about, ...notes, ...result.parts, leavesTable(tidemark.leaves)] });
+  if (times && result.lines && result.refresh) {
+    const graph = { query: chosen.query, tenant, limit: chosen.limit, times, lines: result.lines, refresh: result.refresh };
+    about.append(spikesNote(graph, running.signal));
   }
 }
 
-/** Fills the form from the link. */
-function follow() {
-  const end = Number(read("end")), fixed = end > 0 && end < 1e11;
-  showTenant(read("tenant"));
-  // A link names its tenant, or a reader with another token would get another tenant's answer.
-  if (read("query")) go({ tenant: tenant.value }, { replace: true, except: follow });
-  text.value = read("query");
-  exact.checked = read("exact") === "true";
-  span.value = [...span.options].some((o) => o.value === read("range")) ? read("range") : "3600";
-  until.value = fixed && read("now") !== "true" ? moment(end * 1000) : "";
-  linked = { text: until.value, seconds: end };
-  void run(fixed ? end : Date.now() / 1000);
+/** Runs what the link says. */
+async function run() {
+  running.abort();
+  running = new AbortController();
+  const mine = running, query = read("query"), range = linkedRange();
+  if (query !== chosen.query) chosen = { query, limit: usualLimit, view: newView() };
+  answerBox.style.minHeight = query ? `${answerBox.offsetHeight}px` : ""; // The page must not jump at each zoom.
+  if (!query) return display({ parts: [] });
+  display({ parts: [el("p", "busy", "Running… ", button("Stop", "stop", () => mine.abort()))] });
+  const began = performance.now();
+  try {
+    const asked = { query, exact: String(read("exact") === "true"), limit: String(chosen.limit) };
+    const answer = await ask(asked, linkedTenant(), range, Number(step.value), mine.signal);
+    mine.signal.throwIfAborted();
+    show(answer, range, performance.now() - began);
+  } catch (err) {
+    if (mine !== running) return;
+    display({ parts: [mine.signal.aborted ? el("p", "faint", "Stopped.") : el("p", "error", messageOf(err))] });
+  }
+  answerBox.style.minHeight = "";
 }
 
-/** Opens a query in the box without running it, since it may be a costly one. @param {string} query @param {string} [owner] its tenant */
-export function offer(query, owner = "") {
-  showTenant(owner);
-  text.value = query;
-  text.focus();
+function showEnd() {
+  const end = isUntilNow() ? undefined : linkedEnd();
+  until.value = end ? wallClock(end * 1000) : "";
+  until.dataset.linked = until.value;
+  byId("now", HTMLButtonElement).ariaPressed = String(!end);
+}
+
+/** The link's keys for an end. @param {number} [seconds] or else now */
+const endingAt = (seconds) => ({ end: String(Math.round(seconds ?? now())), now: seconds === undefined ? "true" : "" });
+
+/** The field's text counts only once it has been edited, since it is ambiguous in the hour that a zone repeats. */
+function chosenEnd() {
+  if (!until.value) return undefined;
+  return until.value === until.dataset.linked ? linkedEnd() : parseWallClock(until.value) / 1000;
+}
+
+/** Fills the form from the link, and runs it. */
+function follow() {
+  const { start, end } = linkedRange(), seconds = end - start;
+  // A link names its tenant, or a reader with another token would get another tenant's answer.
+  if (read("query")) go({ tenant: linkedTenant() }, { replace: true, except: follow });
+  showTenant(linkedTenant());
+  editor.setText(read("query"));
+  exact.checked = read("exact") === "true";
+  step.value = [...step.options].some((o) => o.value === read("step")) ? read("step") : "";
+  step.disabled = seconds === 0;
+  zoomedLength.remove();
+  if (![...length.options].some((o) => Number(o.value) === seconds)) {
+    zoomedLength.value = String(seconds);
+    zoomedLength.text = duration(seconds);
+    length.add(zoomedLength, [...length.options].find((o) => Number(o.value) > seconds));
+  }
+  length.value = String(seconds);
+  for (const id of Object.keys(moves)) byId(id, HTMLButtonElement).disabled = seconds === 0;
+  showEnd();
+  void run();
+}
+
+/** Puts the form in the link, and runs it even if nothing has changed. @param {Record<string, string>} [times] */
+function submit(times) {
+  const query = editor.text().trim() ? editor.text() : "";
+  const asked = { query, tenant: typedTenant(), range: length.value, step: step.value, exact: exact.checked ? "true" : "" };
+  go({ ...asked, ...endingAt(chosenEnd()), ...times }, { except: follow });
+  follow();
+}
+
+/** A range that reaches the present goes on following it, and a zoom returns to the usual step. @param {Range} range */
+function moveTo({ start, end }) {
+  const range = String(clampLength(end - start));
+  const present = isUntilNow() ? linkedRange().end : now();
+  submit({ range, step: range === length.value ? step.value : "", ...endingAt(end < present ? end : undefined) });
 }
 
 export function startQueryBox() {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    showTenant(tenant.value);
-    // The link always has the time, so that it shows others what this reader saw.
-    const chosen = until.value === linked.text ? linked.seconds : new Date(until.value).getTime() / 1000;
-    const end = Math.floor(until.value ? chosen : Date.now() / 1000);
-    go({
-      query: text.value, tenant: tenant.value, range: span.value, end: String(end), now: until.value ? "" : "true", exact: exact.checked ? "true" : "",
-    }, { except: follow });
-    void run(end);
+    submit();
   });
-  text.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && !event.shiftKey) {
-      event.preventDefault();
-      form.requestSubmit();
-    }
-  });
-  byId("now", HTMLButtonElement).addEventListener("click", () => (until.value = ""));
+  length.addEventListener("change", () => submit({ step: "" }));
+  step.addEventListener("change", () => submit());
+  tenantField.addEventListener("change", () => submit());
+  byId("now", HTMLButtonElement).addEventListener("click", () => submit(endingAt()));
+  for (const [id, move] of Object.entries(moves)) byId(id, HTMLButtonElement).addEventListener("click", () => moveTo(move(linkedRange())));
+
   let width = answerBox.clientWidth;
-  addEventListener("resize", () => width !== (width = answerBox.clientWidth) && redraw?.());
-  onLink(["query", "tenant", "range", "end", "exact"], follow);
+  new ResizeObserver(() => {
+    if (width !== answerBox.clientWidth) requestAnimationFrame(() => shown.draw?.());
+    width = answerBox.clientWidth;
+  }).observe(answerBox);
+  matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => shown.draw?.());
+  onLink(["query", "tenant", "range", "end", "now", "step", "exact", "tz"], follow);
   follow();
+  startBrowsing(namesScope, (selector) => {
+    editor.setText(selector);
+    submit();
+  });
+}
+
+/** Opens a query in the box without running it, since it may be a costly one. @param {string} query @param {string} [owner] unless the default tenant */
+export function offer(query, owner) {
+  showTenant(owner || defaultTenant);
+  editor.setText(query);
+  editor.focus();
+  form.scrollIntoView({ block: "center" });
+}
+
+/** Runs the form for another tenant. @param {string} name */
+export function chooseTenant(name) {
+  showTenant(name);
+  submit();
+  form.scrollIntoView({ block: "center" });
 }

@@ -1,6 +1,7 @@
 // The active alerts, and the rules that fail or take longest.
-import { button, byId, code, duration, el, marked, moment, numberOf, table, tag, tight, update, whole } from "./dom.js";
+import { button, byId, code, duration, el, marked, numberOf, table, tag, tight, update, whole } from "./dom.js";
 import { offer } from "./query.js";
+import { moment } from "./time.js";
 
 /** @import {Alert, Rule, Rules} from "./api.js" */
 

@@ -1,6 +1,7 @@
 // One page of the summaries. The server searches, sorts and pages them.
-import { button, byId, bytes, code, compact, el, fill, marked, moment, table, tag, tight, update } from "./dom.js";
+import { button, byId, bytes, code, compact, el, fill, marked, sortHeading, table, tag, tight, update } from "./dom.js";
 import { go, onLink, read } from "./link.js";
+import { moment, wallClock } from "./time.js";
 
 /** @import {Plan, Summary} from "./api.js" */
 
@@ -23,7 +24,7 @@ export const summaryLink = (text, search) => button(text, search, () => {
 /** @param {keyof typeof sorts} key */
 function heading(key) {
   const chosen = sort() === key, rising = read("rising") === "true";
-  return button(sorts[key] + (chosen ? (rising ? " ↑" : " ↓") : ""), key, () => go({ sort: key, rising: chosen && !rising ? "true" : "", page: "" }));
+  return sortHeading(sorts[key], key, chosen, rising, () => go({ sort: key, rising: chosen && !rising ? "true" : "", page: "" }));
 }
 
 /** The bar grows from the right, as backfill does. @param {Summary["coverage"]} coverage */
@@ -31,7 +32,7 @@ function coverageOf({ state, fraction, from_ms, to_ms }) {
   const filled = el("span", state);
   filled.style.width = `${100 * fraction}%`;
   return el("div", "", tight(el("span", "bar", filled), state === "warming" ? `${Math.floor(100 * fraction)}%` : state.replace("_", " ")),
-    el("div", "faint", ...(from_ms < to_ms ? [tight(`from ${moment(from_ms)}`), " ", tight(`to ${moment(to_ms)}`)] : fraction > 0 ? [tight(`at ${moment(to_ms)}`)] : [])));
+    el("div", "faint", ...(from_ms < to_ms ? [tight(`from ${wallClock(from_ms)}`), " ", tight(`to ${moment(to_ms)}`)] : fraction > 0 ? [tight(`at ${moment(to_ms)}`)] : [])));
 }
 
 /** @param {Plan} plan */

@@ -1,9 +1,11 @@
 // What each tenant has and does, beside its quota.
-import { bytes, code, compact, duration, el, table, tight, update } from "./dom.js";
+import { button, bytes, compact, duration, el, table, tight, update } from "./dom.js";
+import { chooseTenant } from "./query.js";
+import { moment } from "./time.js";
 
 /** @import {Tenant} from "./api.js" */
 
-const shown = 100;
+const shown = 100, refusalsShown = 5;
 
 /** @param {number} used @param {number} [quota] */
 const ofQuota = (used, quota) => tight(quota ? `${Math.round(used).toLocaleString("en")} of ${quota.toLocaleString("en")}` : compact(used));
@@ -14,12 +16,29 @@ function seriesOf(t) {
   return t.above_quota ? el("span", "behind", count, ", above its quota") : count;
 }
 
+/** @param {Tenant} t */
+const urgency = (t) => (t.refusals ? 2 : t.above_quota ? 1 : 0);
+
+/** @param {Tenant} t */
+const refusedOf = ({ refusals = [] }) => el("small", "error", ...refusals.map((r) => el("div", "", `${r.quota} at ${moment(r.at_ms)}`)));
+
+/** @param {Tenant[]} tenants */
+function showRefusals(tenants) {
+  const texts = tenants.flatMap(({ name, refusals = [] }) => refusals.map((r) => `${name} last had ${r.quota} refused at ${moment(r.at_ms)}: ${r.why}.`));
+  const more = texts.length > refusalsShown ? [`The list of tenants has ${texts.length - refusalsShown} more refusals.`] : [];
+  update("refusals", ...[...texts.slice(0, refusalsShown), ...more].map((text) => el("p", "notice", text)));
+}
+
 /** @param {Tenant[]} tenants */
 export function showTenants(tenants) {
-  const rows = [...tenants].sort((a, b) => Number(b.above_quota ?? false) - Number(a.above_quota ?? false)).slice(0, shown).map((t) => [
-    code(t.name), seriesOf(t), ofQuota(t.samples_per_second, t.quota.samples_per_second), tight(bytes(t.bytes)),
-    tight(t.queries_per_second.toFixed(2)), tight(t.query_seconds_per_second.toFixed(3)), tight(t.quota.retention_ms ? duration(t.quota.retention_ms / 1000) : ""),
+  const rows = tenants.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, shown).map((t) => [
+    button(t.name, t.name, () => chooseTenant(t.name)), seriesOf(t), ofQuota(t.samples_per_second, t.quota.samples_per_second), refusedOf(t),
+    tight(bytes(t.bytes)), tight(t.queries_per_second.toFixed(2)), tight(t.query_seconds_per_second.toFixed(3)),
+    tight(t.quota.retention_ms ? duration(t.quota.retention_ms / 1000) : ""),
   ]);
+  const headings = ["Tenant", "Series", "Samples/s", "Refused", "On disk", "Queries/s", "Query seconds/s", "Own retention"];
   const more = tenants.length > shown ? [el("p", "faint", `tidemark tenants lists the other ${tenants.length - shown}.`)] : [];
-  update("tenants", table(["Tenant", "Series", "Samples/s", "On disk", "Queries/s", "Query seconds/s", "Own retention"], rows, "Nothing has been written."), ...more);
+  update("tenants", table(headings, rows, "Nothing has been written."), ...more);
+  update("tenant-names", ...tenants.map((t) => t.name).sort().map((name) => new Option(name)));
+  showRefusals(tenants);
 }
