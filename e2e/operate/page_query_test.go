@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func (b browser) keys(text string) {
@@ -133,6 +134,7 @@ func TestThePageFindsAnUnknownMetricGraphsItAndZoomsIn(t *testing.T) {
 }
 
 func TestThePageCompletesNamesThatNeedQuotesOrAreTooManyToList(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	b := newBrowser(t)
 	c, now := rig.Start(t, rig.Options{}), rig.Now(second)
@@ -157,6 +159,7 @@ func TestThePageCompletesNamesThatNeedQuotesOrAreTooManyToList(t *testing.T) {
 }
 
 func TestThePageDrawsOrExplainsEveryResult(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	b := newBrowser(t)
 	c, lastStep := rig.Start(t, rig.Options{}), rig.Now(10*minute)-10*minute

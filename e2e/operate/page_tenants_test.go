@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // threeTenants starts a cluster in which each tenant has the series m{of="NAME0"} and NAME_orders, and a token of its name.
@@ -98,6 +99,7 @@ func TestATenantsPageShowsOnlyWhatIsItsOwn(t *testing.T) {
 }
 
 func TestAnOperatorChoosesTheTenant(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	b, c := newBrowser(t), threeTenants(t)
 	choose := func(name string) {
@@ -129,6 +131,7 @@ func TestAnOperatorChoosesTheTenant(t *testing.T) {
 }
 
 func TestThePageShowsRefusalsAtAQuota(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	b := newBrowser(t)
 	c := rig.Start(t, rig.Options{Nodes: 1, Shards: 4, Gateways: 2})

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // local is a time as the test's browser shows it.
@@ -202,6 +203,7 @@ func TestThePageShowsACrashButNoOrderlyRestart(t *testing.T) {
 }
 
 func TestThePageForgetsAnotherClustersPlanVersions(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	b := newBrowser(t)
 	withPins := func(queries ...string) *url.URL {
