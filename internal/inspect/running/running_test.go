@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/read/gateway/timing"
@@ -54,7 +54,7 @@ func (r run) in(ctx context.Context, table *running.Table) {
 }
 
 func TestTheCostliestOutlastAFloodAndThenExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		table := running.NewTable("g", time.Now)
 		run{text: "cheap", stage: timing.Evaluate, took: time.Millisecond}.in(t.Context(), table)
 		require.Zero(t, table.List(tenant.All))
@@ -72,7 +72,7 @@ func TestTheCostliestOutlastAFloodAndThenExpire(t *testing.T) {
 }
 
 func TestQueriesRankByWorkAndNotByWaiting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		table := running.NewTable("g", time.Now)
 		for _, r := range []run{
 			{text: "queued", stage: timing.Queue, took: 20 * time.Second, nodes: 2 * time.Millisecond},

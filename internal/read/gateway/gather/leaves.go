@@ -218,7 +218,7 @@ type leaves struct {
 	seed    uint64
 	arrived time.Duration
 	worked  time.Duration // by all nodes, for the replies of the present round
-	forView bool // it is a shared round, which reads nothing but its summary
+	forView bool          // it is a shared round, which reads nothing but its summary
 
 	news queryNews
 }
