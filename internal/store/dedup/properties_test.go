@@ -82,6 +82,9 @@ type pick struct {
 	rank int
 }
 
+// noRank is that of a stale marker which kin add. Its Run names any stream that has an earlier sample, and queries read nothing of that.
+const noRank = -1
+
 // shown returns the picks of each series within a span, and requires that they ascend strictly.
 func (h *hostile) shown(t *testing.T, family [][]Stream, within span) [][]pick {
 	picks := make([][]pick, len(family))
@@ -101,12 +104,20 @@ func (h *hostile) shown(t *testing.T, family [][]Stream, within span) [][]pick {
 				}
 				last = at
 				if within.from <= at && at <= within.to {
-					picks[i] = append(picks[i], pick{at, run.Stream})
+					picks[i] = append(picks[i], pick{at, rankOf(run, at, markers[i])})
 				}
 			}
 		}
 	}
 	return picks
+}
+
+func rankOf(run Run, at int64, markers []Marker) int {
+	isAdded := func(m Marker) bool { return m.T == at && m.Fate == Added }
+	if run.Delay != 0 && slices.ContainsFunc(markers, isAdded) {
+		return noRank
+	}
+	return run.Stream
 }
 
 var always = span{-never, never}
@@ -161,16 +172,25 @@ func TestNothingBeyondReachMatters(t *testing.T) {
 func TestAffectedBoundsWhatAWriteChangesAndWhatThatDependsOn(t *testing.T) {
 	t.Parallel()
 	for seed := range evenAndUnevenSeeds {
-		h := newHostile(seed)
-		for rank := range h.family[0] {
-			h.scribble(rank, h.Int64N(40*h.every), (60+h.Int64N(100))*h.every)
-		}
-		written := (50 + h.Int64N(100)) * h.every
-		from, needed := Affected(h.family, written)
-		earlier, later := span{-never, from - 1}, span{from, never}
-		require.Equal(t, h.shown(t, h.family, earlier), h.shown(t, clip(h.family, span{-never, written - 1}), earlier), "seed %d", seed)
-		require.Equal(t, h.shown(t, h.family, later), h.shown(t, clip(h.family, span{needed, never}), later), "seed %d", seed)
+		checkAffected(t, seed)
 	}
+}
+
+// The best replica's samples all lie before the ones that are needed, so another stream carries the marker once they are cut off.
+func TestAnAddedMarkerNeedsNoEarlySampleOfTheBestReplica(t *testing.T) {
+	checkAffected(t, 11708|replacedSeed)
+}
+
+func checkAffected(t *testing.T, seed uint64) {
+	h := newHostile(seed)
+	for rank := range h.family[0] {
+		h.scribble(rank, h.Int64N(40*h.every), (60+h.Int64N(100))*h.every)
+	}
+	written := (50 + h.Int64N(100)) * h.every
+	from, needed := Affected(h.family, written)
+	earlier, later := span{-never, from - 1}, span{from, never}
+	assert.Equal(t, h.shown(t, h.family, earlier), h.shown(t, clip(h.family, span{-never, written - 1}), earlier), "seed %d", seed)
+	assert.Equal(t, h.shown(t, h.family, later), h.shown(t, clip(h.family, span{needed, never}), later), "seed %d", seed)
 }
 
 func TestOrderOfSeriesAndEmptyStreamsDoNotMatter(t *testing.T) {
