@@ -202,11 +202,16 @@ func TestASealProvesNothingInAViewOfTwoThatNeverOpened(t *testing.T) {
 
 // logForgetsANode has b try to go on with the new node d, while a is away and c is cut off. Then the log goes back to before d joined,
 // and only a and c hear it. Of the nodes that the log knows, all but b are fenced.
-func logForgetsANode(t *testing.T, seed uint64, stopsCleanly bool) scene {
+//
+// b gets that far only if the view has no arbiters, like one that a cluster has kept from before it was raised to level 2.
+func logForgetsANode(t *testing.T, seed uint64, hasArbiters, stopsCleanly bool) scene {
 	s := sceneWithAPast(t, seed, bugs{})
 	s.d.kill(true)
 	s.publish(func(m *cluster.Map) { delete(m.Members, "d") })
 	s.pair()
+	if !hasArbiters {
+		s.publish(func(m *cluster.Map) { m.Shards[0].View.Tiebreak = nil })
+	}
 	s.run(time.Second)
 	old := s.current()
 	if stopsCleanly {
@@ -217,7 +222,11 @@ func logForgetsANode(t *testing.T, seed uint64, stopsCleanly bool) scene {
 	s.publish(func(m *cluster.Map) { m.Members["d"] = s.d.member() })
 	s.d.start()
 	s.want("b", "d")
-	s.refuses("b waits for a, or for c, its only arbiter")
+	if hasArbiters {
+		s.refuses("b waits for a, or for c, its only arbiter")
+	} else {
+		s.commit()
+	}
 	s.a.start()
 	s.comeBack(old, s.a, s.c)
 	return s
@@ -225,7 +234,9 @@ func logForgetsANode(t *testing.T, seed uint64, stopsCleanly bool) scene {
 
 func TestACopyWaitsThoughAllKnownNodesButOneAreFenced(t *testing.T) {
 	for seed := range uint64(20) {
-		require.NoError(t, logForgetsANode(t, seed, false).err, "seed %d, running", seed)
-		require.NoError(t, logForgetsANode(t, seed, true).err, "seed %d, sealed", seed)
+		for _, hasArbiters := range []bool{false, true} {
+			require.NoError(t, logForgetsANode(t, seed, hasArbiters, false).err, "seed %d, arbiters %t, running", seed, hasArbiters)
+			require.NoError(t, logForgetsANode(t, seed, hasArbiters, true).err, "seed %d, arbiters %t, sealed", seed, hasArbiters)
+		}
 	}
 }
