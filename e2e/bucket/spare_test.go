@@ -45,3 +45,19 @@ func TestNoOneCopyOfAManifestOrAnOwnerMatters(t *testing.T) {
 	restore(c, b.url(), old.Acked)
 	checkMetric(c.Client, "m", end-hour, end)
 }
+
+func TestALossNeedsOnlyOneCopyOfTheLastManifest(t *testing.T) {
+	rig.Parallel(t)
+	b := newFolder(t)
+	c := rig.Start(t, rig.Options{Shards: 1, Spread: 1, Flags: saving(b.url())})
+	end := rig.Now(minute)
+	c.Write(gauges("m", end-hour, end-30*minute)...)
+	syncBucket(c.Client)
+	c.Write(gauges("m", end-minute, end)...)
+	syncBucket(c.Client)
+
+	emptyNodes(t, c, func() { flipByte(t, b.lastManifest(t, "0000")[1]) })
+	acceptOnce(t, c)
+	rig.Until(t, "the shard goes on", func() bool { return goesOn(c) })
+	checkMetric(c.Client, "m", end-hour, end)
+}

@@ -13,21 +13,25 @@ import (
 // Each manifest and owner record is stored twice, because losing one costs more than its own shard: if it was the only save with
 // a moved metric's copy, a restore has to take the move's other shards back too.
 //
-// The first copy decides between rival writers, and only the winner writes the spare. A reader takes whichever copy is sound.
+// The first copy decides between rival writers, and only the winner writes the spare. A reader prefers the spare: once a first copy
+// has gone missing, a paused primary can put an older checkpoint under its key.
 
 const spareSuffix = ".spare"
 
 // copiesOf returns the keys of a record's first copy and its spare.
 func copiesOf(key string) [2]string { return [2]string{key, key + spareSuffix} }
 
-// readEither calls readCopy with a record's first copy, and with its spare if that fails. It reports damage only if neither
+// readEither calls readCopy with a record's spare, and with its first copy if that fails. It reports damage only if neither
 // copy can be sound: a timeout on the spare must not let a caller pass over the record.
 func readEither(key string, readCopy func(key string) error) error {
+	spare := readCopy(key + spareSuffix)
+	if spare == nil {
+		return nil
+	}
 	first := readCopy(key)
 	if first == nil {
 		return nil
 	}
-	spare := readCopy(key + spareSuffix)
 	if errors.Is(spare, fs.ErrNotExist) {
 		return first
 	}

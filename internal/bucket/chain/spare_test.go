@@ -76,3 +76,25 @@ func TestAManifestIsNotPassedOverWhileItsSpareMayBeSound(t *testing.T) {
 	_, err = New(s, 0).Read(t.Context(), 1)
 	require.ErrorIs(t, err, wire.ErrMalformed)
 }
+
+// The first copy of the head has gone, so a former primary finds its number free when it wakes.
+func TestAPausedWriterDoesNotReplaceAHeadThatHasOnlyItsSpare(t *testing.T) {
+	s := hourly()
+	saveAfter := func(head Head, name string) (*Manifest, error) {
+		d := draftOf(name)
+		d.Spare = true
+		return New(s, 0).Append(t.Context(), head, d)
+	}
+	first, err := saveAfter(Head{}, "first")
+	require.NoError(t, err)
+	seen := Head{Manifest: first, Highest: first.Number, HasSpare: true}
+	saved, err := saveAfter(seen, "later")
+	require.NoError(t, err)
+
+	require.NoError(t, s.Delete(t.Context(), ManifestKey(0, saved.Number)))
+	_, err = saveAfter(seen, "stale")
+	require.ErrorIs(t, err, ErrOvertaken)
+	head, err := New(s, 0).Head(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, saved.Objects, head.Objects)
+}
