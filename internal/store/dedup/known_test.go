@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"harborline.example/tidemark/internal/knownbug"
 )
 
@@ -58,4 +60,18 @@ func TestKnownATrueZeroWaitsForAReplicaThatHasJustDied(t *testing.T) {
 		err = errors.New("up reads 1 although the only replica's scrape has failed")
 	}
 	knownbug.Open(t, "pair-histories-alike", err)
+}
+
+// These worlds have four to eight replicas that scrape every five minutes, and all miss scrapes.
+func TestKnownManySparseReplicasCanShowAFalseReset(t *testing.T) {
+	for _, seed := range []uint64{31886, 34320, 37530, 52471} {
+		knownbug.Open(t, "pair-many-replicas", withWrongClocks(seed).checkResetCountsOnce(seed))
+	}
+}
+
+// Eight replicas scrape a histogram every 200 ms. The leader's append to one bucket reveals an earlier stale marker in another.
+func TestKnownASettledHistogramCanChangeAtASubSecondInterval(t *testing.T) {
+	isSettled, err := appendToSettled(t, 42877, false)
+	require.True(t, isSettled)
+	knownbug.Open(t, "pair-many-replicas", err)
 }
