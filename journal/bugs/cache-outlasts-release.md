@@ -10,4 +10,4 @@
 
 **Test.** `TestNoCachedStepOutlastsTheReleaseThatComputedIt`.
 
-**No longer listed,** since 0.4.0 cannot run beside the release after 0.5.0. While releases are mixed, the answer depends on the node that serves it. To prevent that, new nodes would have to keep 0.4.0's wrong choices until the upgrade is finalized, which was not tried.
+**Still open,** now between 0.5.0 and the next release. While releases are mixed, the answer depends on the node that serves it. To prevent that, new nodes would have to keep 0.4.0's wrong choices until the upgrade is finalized, which was not tried.
