@@ -14,7 +14,6 @@ Models that tested the fixes left these. None has a test yet.
 | A roll may still wait for summaries that never answered. | 1 of 3 nodes had restarted after 120 s, once, on a crowded machine. |
 | Retries for many stuck shards may hold up writes to a sound one for longer than 7.5 s. | Up to 9 s with 32 such shards, in one run. None failed. |
 | One push of many extra series on a steady target may pass its quota. | Once, 160 under a quota of 110. |
-| An import may revive deleted samples if Prometheus has blocks under two hours, none of late samples, and its last was rewritten by `clean_tombstones`. | Read. |
 
 Four leads about rules have been followed:
 

@@ -89,4 +89,12 @@ func TestARewrittenBlockEndsAtACutIfBlocksAreShort(t *testing.T) {
 	start, err := headStart(log.Dir(), []Block{rewritten, late})
 	require.NoError(t, err)
 	require.EqualValues(t, 270*minute, start)
+
+	_, err = headStart(log.Dir(), []Block{rewritten})
+	require.ErrorContains(t, err, "take a snapshot", "with cuts every two hours, the block would have been stretched")
+	var next Block
+	next.MinTime, next.MaxTime = 270*minute, 275*minute
+	start, err = headStart(log.Dir(), []Block{rewritten, next})
+	require.NoError(t, err)
+	require.EqualValues(t, 275*minute, start, "a later cut leaves nothing to guess")
 }

@@ -16,3 +16,6 @@ Allowing one then revived 21 deleted samples where Prometheus' blocks were under
 **Cost.** One more pass over the log. A Prometheus that restarts in that state drops those samples itself. The import still has them, even if they have been deleted since that restart.
 
 **Test.** `TestALogIsReadUnderABlockThatLateSamplesHaveStretched`, which also deletes on both sides of the cut.
+
+**Later.** The length of a cut was still a guess where the last block had been rewritten and no block of late samples was left. With cuts of half an hour, the guess of two hours revived samples that had been deleted in that block.
+The import now stops there and asks for a snapshot, which has no log. That also stops the rare folder for which the guess was right. `TestARewrittenBlockEndsAtACutIfBlocksAreShort`.
