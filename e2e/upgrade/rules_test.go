@@ -109,14 +109,27 @@ func TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed(t *testing.T) 
 		for _, node := range c.Nodes {
 			require.NoError(t, node.Start())
 		}
+		// Before level 3, only an owner that has seen the earlier text, and has saved it, can pass it on.
+		rig.Until(t, "both gateways have their groups again", func() bool {
+			owned := 0.0
+			for _, p := range c.Gateways {
+				if c.At(p.HTTP).Get("/config/v1/rules").Code != http.StatusOK {
+					return false
+				}
+				owned += c.At(p.HTTP).Metric("tidemark_rule_groups")
+			}
+			return owned == waveGroups
+		})
+		time.Sleep(time.Second) // for each to hear that the other has read the shard
 		load(killed)
-		time.Sleep(3 * time.Second) // Before level 3, only an owner that has saved the earlier text can pass it on.
+		time.Sleep(3 * time.Second)
 		killed.Kill()
 		awaitPresent(left)
 		c.Restart(killed)
 		awaitPresent(killed)
 	}
 	until := rig.Now(wavePeriod)
+	awaitPresent(c.Gateways[0])
 
 	for g := range waveGroups {
 		samples := c.Ask(rig.Query{Expr: fmt.Sprintf("copy%d[%dms]", g, until-from), End: until, Exact: true}).Matrix[0].Floats
