@@ -58,6 +58,9 @@ func Units(g *ruleset.Group) map[uint64]*Unit {
 // Text is equal for the texts of a unit that give the same samples.
 func (u *Unit) Text() uint64 { return u.text }
 
+// HasTimeIn reports whether the unit dates samples in a stretch.
+func (u *Unit) HasTimeIn(s Stretch) bool { return u.grid.After(s.From-1) <= s.To }
+
 // output selects all series that the unit may write.
 func (u *Unit) output() []*labels.Matcher {
 	matchers := u.Rules[0].Output().Matchers

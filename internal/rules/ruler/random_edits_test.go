@@ -122,7 +122,7 @@ func (g *gateway) editClear(file string, history []loadedFile) []loadedFile {
 }
 
 func TestRandomEditsUnderFaultsLeaveWhatPrometheusWouldIfReloadedAtEach(t *testing.T) {
-	forSeeds(t, []uint64{3, 4, 10, 34, 41, 48, 87, 146}, func(t *testing.T, r *rand.Rand) {
+	forSeeds(t, []uint64{3, 4, 7, 10, 34, 41, 48, 87, 146}, func(t *testing.T, r *rand.Rand) {
 		w := newWorld(t)
 		ids := []string{"a", "b", "c"}[:1+r.IntN(3)]
 		for _, id := range ids {

@@ -140,13 +140,28 @@ func (r *round) beginLook(u *repair.Unit, w *watching) repair.Look {
 	id := u.Rules[0].ID
 	_, evaluated := r.progressOf(u)
 	state := r.next.Rules[id]
-	state.Repair = state.Repair.Evaluating(u, evaluated)
-	r.next.Rules[id] = state
 	w.units[u.Text()] = u
+	state.Repair = r.withoutSkipped(u, state).Evaluating(u, evaluated)
+	r.next.Rules[id] = state
 	maps.DeleteFunc(w.units, func(text uint64, _ *repair.Unit) bool {
 		return !slices.ContainsFunc(state.Repair.Eras, func(e repair.Era) bool { return e.Text == text })
 	})
 	return state.Repair.Look(evaluated, func(text uint64) *repair.Unit { return r.earlierUnit(id, text) })
+}
+
+// withoutSkipped bars the times that an edit has made a rule pass over. If its interval goes from 15 s to 1m and back between two
+// evaluations, the times in between were none of its own, and a repair must not add samples there.
+func (r *round) withoutSkipped(u *repair.Unit, state RuleState) repair.State {
+	eras := state.Repair.Eras
+	hasFailed := state.Error != "" && !state.Stalled
+	if len(eras) == 0 || state.SampledAt == 0 || hasFailed {
+		return state.Repair
+	}
+	skipped := repair.Stretch{From: state.SampledAt + 1, To: state.Done - u.Rules[0].Group.Offset}
+	if last := r.earlierUnit(u.Rules[0].ID, eras[len(eras)-1].Text); last != nil && last.HasTimeIn(skipped) {
+		return state.Repair.Bar(skipped)
+	}
+	return state.Repair
 }
 
 // progressOf returns the sample times up to which all of a unit's rules have stored their results, and some rule has evaluated.
