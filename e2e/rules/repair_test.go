@@ -98,7 +98,8 @@ func awaitRepairs(c rig.Client) {
 
 func TestRecordedSamplesBecomeTheQuerysAnswer(t *testing.T) {
 	rig.Parallel(t)
-	c := rig.Start(t, rig.Options{Gateways: 2, Shards: 16, Spread: 2})
+	bucket := "file://" + t.TempDir()
+	c := rig.Start(t, rig.Options{Gateways: 2, Shards: 16, Spread: 2, Flags: map[string][]string{"controller": {"--bucket", bucket}}})
 	own, other := &lateSender{Client: c.Of("shop"), began: rig.Now(second)}, &lateSender{Client: c.Client, began: rig.Now(second)}
 	for _, s := range []*lateSender{own, other} {
 		s.addPod("a")
@@ -151,12 +152,17 @@ func TestRecordedSamplesBecomeTheQuerysAnswer(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "backup")
 	rates := ownTimes(own.Client, `rates{zone="a"}`)
 	run(own.Client, "backup", dir)
-	restored := rig.Start(t, rig.Options{Nodes: 1}).Of("shop")
-	run(restored, "restore", dir)
-	restored.Acked = own.Acked
-	for _, metric := range []string{"rates", "slow", "sizes"} {
-		rates.Expr = metric
-		require.NoError(t, verifyRecorded(restored, rates), "restored "+metric)
+	run(c.Client, "bucket", "sync")
+	fromBackup := rig.Start(t, rig.Options{Nodes: 1}).Of("shop")
+	run(fromBackup, "restore", dir)
+	fromBucket := rig.Start(t, rig.Options{Nodes: 1, Shards: 16, Spread: 2})
+	run(fromBucket.Client, "restore", bucket)
+	for source, restored := range map[string]rig.Client{"backup": fromBackup, "bucket": fromBucket.Of("shop")} {
+		restored.Acked = own.Acked
+		for _, metric := range []string{"rates", "slow", "sizes"} {
+			rates.Expr = metric
+			require.NoError(t, verifyRecorded(restored, rates), "%s from the %s", metric, source)
+		}
 	}
 }
 
