@@ -76,7 +76,7 @@ So the repair alone replaces none of them. It mends a sample, and not the page t
 
 - **The wait for single series stays.** Without it, an alert on a recorded count fired falsely in 22 of 40 outages, against 6.
 - **Stand-ins and counted bookmarks are replaced from level 3,** by asking the shards the repair's question about the times that a replay has passed. That also sends the firings of a sender with no `up`, which were 49 of the 50 missed.
-- **Their code stays for level 2,** where shards cannot be asked, and where a roll makes gateways silent. Alerts that read no recorded series missed 21 pages with the guesses, and 58 without. `eval/standin.go`, `eval/looks.go`, `CountStopped` and the counting in `ruler/bookmark.go` can go when `level.Oldest` is 3.
+- **Their code stays for level 2,** where shards cannot be asked, and where a roll makes gateways silent. Alerts that read no recorded series missed 21 pages with the guesses, and 58 with none of the three. `eval/standin.go`, `eval/looks.go`, `CountStopped` and the counting in `ruler/bookmark.go` can go when `level.Oldest` is 3.
 
 All 46 false pages are of the alert on the number of senders. In 40 the sender's gateway was silent for over a minute, which [no wait can tell](rules-and-late-senders.md#what-no-wait-can-mend) from its death. The 6 after an outage were there before, and were not traced.
 

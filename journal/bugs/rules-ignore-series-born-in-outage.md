@@ -14,4 +14,6 @@
 
 **A mistake on the way.** Watching `up` without asking whether it has series gave that trail to rules with no targets too, and existing tests failed.
 
+[The repair of recorded samples](../repair.md) has since ended the case of a sender with no `up`.
+
 **Tests.** `TestARuleWhoseSelectorWasEmptyWaitsForTheBacklogOfUp`, `TestRulesWaitForASendersFirstSeriesOfASelector`, and `TestKnownTheFirstSeriesOfASenderWithoutUpIsNotWaitedFor`. The first also showed that a rule's pause between attempts could outlast its wait, so that it never saw a backlog begin. It now looks once more.

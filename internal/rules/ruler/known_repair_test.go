@@ -1,0 +1,67 @@
+package ruler
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/rules/repair"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+func TestKnownTwoGroupsWithOneMetricAndTheSameTimesKeepAnEndedSeries(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		gridOf := func(name string) any {
+			return ruleset.Compile(ruleset.Namespace{Name: "test"}, ruleset.GroupSpec{Name: name, Interval: model.Duration(time.Second)}, 0).Grid
+		}
+		other := 0
+		for gridOf(fmt.Sprint("h", other)) != gridOf("g") {
+			other++
+		}
+		g.load(fmt.Sprintf(`groups: [{name: g, interval: 1s, rules: [{record: n, expr: absent(errors)}]}, {name: h%d, interval: 1s, rules: [{record: n, expr: load > 1}]}]`, other))
+		g.sendLoad("a", 2, 0, 10*time.Second)
+		g.sendLoad("a", 1, 10*time.Second, time.Minute)
+		time.Sleep(20 * time.Second)
+		g.send("errors", 1, 0, time.Minute)
+		time.Sleep(10 * time.Second)
+		g.send("errors", 1, -time.Minute, -10*time.Second)
+		time.Sleep(20 * time.Second)
+		require.Len(t, g.samples(`n{pod="a"}`), 10, "the other group's series")
+		var kept error
+		if len(g.samples("n{}")) > 0 {
+			kept = errors.New("the series that late samples have refuted stays")
+		}
+		knownbug.Open(t, "repair-leaves-series-of-shared-times", kept)
+	})
+}
+
+func TestKnownAFormerOwnersRevisionCanComeAfterTheValueIsRightAgain(t *testing.T) {
+	scenario(t, `{record: n, expr: "count(load) % 2"}`, func(t *testing.T, g *gateway) {
+		g.sendLoad("a", 1, -time.Minute, time.Hour)
+		time.Sleep(time.Minute)
+		first := g.samples("n{}")[0]
+		g.locked(func() { g.beforeRevising = func() { g.locked(func() { g.cut = true }) } })
+		g.sendLoad("b", 1, -2*time.Minute, time.Hour)
+		time.Sleep(15 * time.Second)
+		g.kill()
+		g.sendLoad("c", 1, -2*time.Minute, time.Hour)
+		g.start("b", 0, nil)
+		time.Sleep(time.Minute)
+
+		delayed := promql.Series{Metric: labels.FromStrings("__name__", "n"), Floats: []promql.FPoint{{T: first.T, F: 0}}}
+		g.locked(func() { require.NoError(t, g.revise(repair.Stream{Series: delayed, Revision: 1})) })
+		time.Sleep(time.Minute)
+		var wrong error
+		if g.samples("n{}")[0] != first {
+			wrong = errors.New("the delayed revision is shown")
+		}
+		knownbug.Open(t, "delayed-revision-stays", wrong)
+	})
+}
