@@ -2,7 +2,7 @@
 
 The model that tested had written none of this code. It tried to lose a sample or get a wrong answer through five changes: the [store's packages](dividing-the-store.md),
 [dropping level 1](dropping-level-1.md), [spare manifests](spare-manifests.md), the choice among replicas ([resets](pair-reading-order.md), [the label](replica-label.md)), and the refusal of undated queries.
-It found one loss, now fixed, two wrong answers that 0.5.0 has too, and one test that had lost its force.
+It found one loss, now fixed, a repair of recorded samples that never comes, two wrong answers that 0.5.0 has too, and one test that had lost its force.
 
 ## What was promised, and how it was tried
 
@@ -11,7 +11,7 @@ All runs had real processes, on four cores of a crowded machine.
 | promise | trial | result |
 |---|---|---|
 | Acknowledged samples are in every answer, on every path, and in every restore | Two recorders log each request and reply, and compare them with Prometheus' engine. One has tenants, pairs, widenings, rules and a `file://` bucket, and the other OTLP. Members are killed, paused, cut off and given old or empty disks | 30 faults, 7,712 answers and 8 restores: no violation |
-| A roll from 0.5.0 has a way back | The same, from 0.5.0 to a mix, to the new build, back, forward, and through `upgrade finalize`, with faults in every phase | 71 and 84 faults, 13,286 and 10,408 answers: no violation. 0.5.0 opened every folder, and the bucket had no spare before `finalize` |
+| A roll from 0.5.0 has a way back | The same, from 0.5.0 to a mix, to the new build, back, forward, and through `upgrade finalize`, with faults in every phase | 71 and 84 faults, 13,286 and 10,408 answers: no violation. 0.5.0 opened every folder, and the bucket had no spare before `finalize`. A third run, with 89 faults and 24 widened metrics, had [13 wrong recorded samples](#a-deletion-of-another-metric-stops-a-repair) |
 | An idle shard gets its spare, once | Eight idle shards of 0.5.0 | All had one 4 s after `finalize`, and nothing was saved in the next 25 s |
 | One copy of a manifest or an owner does not matter | Either copy of all heads and the owner was removed, emptied or given a wrong bit | `bucket sync` mended all 8 cases. Two `accept-loss` and six restores, three with a takeover, had every sample. But see [below](#a-paused-primary-could-replace-a-head) |
 | `--raise-level` loses nothing | On some members of 0.4.0, with the rest stopped or still running. Also a 0.5.0 whose `finalize` had missed one node | No sample was lost, and no answer lacked one. The last case gets 503 from the first restart until most members run the new build, since those cannot talk to level 1. The log says what to do, and the manual's first step prevents it |
@@ -31,6 +31,24 @@ The former primary then finds the key free, and creates it with an older checkpo
 | **read the spare first**, which only the winner writes | Chosen. Reading a manifest of 0.5.0 takes one more request. |
 
 `TestAPausedWriterDoesNotReplaceAHeadThatHasOnlyItsSpare` fails without the change.
+
+## A deletion of another metric stops a repair
+
+This is still open. In the third run, late samples revised `r:sum`, but `2 * r:sum` kept its first value at 13 times, even after a restart of the cluster. `r:sum` had been widened just before.
+
+A shard that is new to a rule's cursor tells all its deletions. After a restart it knows only their times, so each counts for every selector, and bars the rule's times that it overlaps. Five small clusters confirmed that:
+
+| before a late sample | repaired |
+|---|---|
+| a widening, with or without a deletion of other metrics | yes |
+| that deletion, and a restart of each node | yes |
+| all three, for the first rule's result or for its input | no |
+
+| option | why it was not built |
+|---|---|
+| ignore a new shard's deletions, since a metric's former shards log them too | This was the first plan, and it is wrong. A shard records no deletion that finds nothing, so one just after the move would be missed, and would change recorded samples. |
+| ignore those from before the metric came | A shard does not keep that position. |
+| save with each deletion the metrics from which it took samples | It mends the short window before a restart too, and looks right. It adds to the checkpoint's format, so it needs more care than a tester's hour allowed. |
 
 ## The world that seemed to show too narrow bounds
 

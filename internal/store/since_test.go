@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -59,4 +61,20 @@ func TestARuleHearsOfEachDeletionThatMayConcernIt(t *testing.T) {
 	require.Equal(t, deleted, sh.DeletedSince(matchersOf(t, `m`), since))
 	lost := cluster.Position{Epoch: since.Epoch, Index: since.Index + 100}
 	require.Equal(t, []segment.Range{{MinT: math.MinInt64, MaxT: math.MaxInt64}}, sh.DeletedSince(matchersOf(t, `m`), lost))
+}
+
+// After its input is widened, a rule asks the new shards for all their deletions. It repairs no time that one of those overlaps.
+func TestKnownADeletionOfAnotherMetricBarsRepairsAfterARestart(t *testing.T) {
+	sh := storetest.New(t)
+	sh.AppendAll(labels.FromStrings("__name__", "other"), []int64{10, 20, 30}, []float64{1, 1, 1})
+	d := batch.Deletion{Selectors: [][]*labels.Matcher{matchersOf(t, `other`)}, MinT: 15, MaxT: 25}
+	sh.Entry(batch.Stamp{}.Append(nil, d.Append(nil)))
+	require.Empty(t, sh.DeletedSince(matchersOf(t, `input`), cluster.Position{}))
+
+	sh.Reopen()
+	var broken error
+	if ranges := sh.DeletedSince(matchersOf(t, `input`), cluster.Position{}); len(ranges) > 0 {
+		broken = fmt.Errorf("a metric that the shard has never had is said to have lost %v", ranges)
+	}
+	knownbug.Open(t, "other-deletion-bars-repair", broken)
 }
