@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -151,6 +152,7 @@ func refsBody(t *testing.T) []byte {
 }
 
 func TestAnOversizedWriteThatHasComeWholeHasNoReadDeadline(t *testing.T) {
+	suite.Large(t)
 	body := snappy.Encode(nil, refsBody(t))
 	bubble.Test(t, func(t *testing.T) {
 		site, began := newSlowSite(t), time.Now()

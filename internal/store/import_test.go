@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 var errCut = errors.New("the link is cut")
@@ -225,6 +226,7 @@ func (s *scraper) run(minutes int, shards ...*storetest.Shard) {
 }
 
 func TestACopyCostsWhatIsMissing(t *testing.T) {
+	suite.Large(t)
 	dir := t.TempDir()
 	source, target := storetest.Open(t, storetest.NewStore(t), 7), storetest.Open(t, newReplica(t, dir).store, 7)
 	s := scraper{t: t, every: map[*storetest.Shard]int{source: 5, target: 4}}

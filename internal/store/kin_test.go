@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // versions returns a replica's scrapes, 15 s apart from a second on, of a target that has one series at a time.
@@ -445,6 +446,7 @@ func endingsOfMany(series int64) (ended, successors []storetest.Sample) {
 }
 
 func TestAnEntryLeavesTooManySearchesOfKinToReads(t *testing.T) {
+	suite.Large(t)
 	m := newPairModel(t, 0)
 	ended, successors := endingsOfMany(5000)
 	m.sent = ended

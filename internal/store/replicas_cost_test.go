@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func bucketSample(le int, replica string, t int64) storetest.Sample {
@@ -47,6 +48,7 @@ func backlogOf(sc storetest.Scrapes, buckets, away int) (list []storetest.Sample
 }
 
 func TestABacklogCostsLittleForEachSampleHoweverLongItIs(t *testing.T) {
+	suite.Large(t)
 	for _, buckets := range []int{1, 12} {
 		for _, away := range []int{300, 3000} {
 			m := newPairModel(t, 0)

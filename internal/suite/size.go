@@ -1,7 +1,10 @@
 package suite
 
 import (
+	"flag"
 	"os"
+	"runtime"
+	"strconv"
 	"testing"
 )
 
@@ -24,4 +27,12 @@ func Size[T any](small, full T) T {
 		return full
 	}
 	return small
+}
+
+// MostlyWaits is for the TestMain of a package whose parallel tests wait on the real clock. By default only one for each
+// core would run, and a small machine would idle.
+func MostlyWaits() {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(16, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/bucket/object/objecttest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // serveBucket returns the URL of a bucket whose requests go to a handler.
@@ -55,6 +56,7 @@ func (unobserved) Bytes(string, int)    {}
 
 // Five seconds stand for the minute. The link needs at least eight.
 func TestASlowUploadGoesOnWhileItsBytesMove(t *testing.T) {
+	suite.Large(t)
 	const size, chunk, duration = 15 << 20, 16 << 10, 8 * time.Second
 	var received atomic.Int64
 	url := serveBucket(t, func(_ http.ResponseWriter, r *http.Request) {
@@ -72,6 +74,7 @@ func TestASlowUploadGoesOnWhileItsBytesMove(t *testing.T) {
 }
 
 func TestNoRequestSucceedsByARedirectToAnotherPage(t *testing.T) {
+	suite.Large(t)
 	for _, code := range []int{301, 302, 303, 307, 308} {
 		s, err := object.Open(t.Context(), serveBucket(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/login" {

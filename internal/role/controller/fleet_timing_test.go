@@ -22,12 +22,14 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/role/controller"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // The benchmark's controllers are child processes, so that their CPU can be told from the agents' and they can be killed.
 const childVariable = "TIDEMARK_TEST_CONTROLLER"
 
 func TestMain(m *testing.M) {
+	suite.MostlyWaits()
 	if id := os.Getenv(childVariable); id != "" {
 		if err := runChild(cluster.ID(id)); err != nil {
 			fmt.Fprintln(os.Stderr, err)

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/gateway/outlet"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestDurationsWithFractionsOfAMillisecond(t *testing.T) {
@@ -143,6 +144,7 @@ func TestAClientThatStopsReadingHoldsUpNobodyForLong(t *testing.T) {
 }
 
 func TestClientsThatStopReadingOrdinaryAnswersAreCutOffToo(t *testing.T) {
+	suite.Large(t)
 	w, g := anHour(t, engine.Config{Memory: 64 << 20})
 	w.load(noon-60*minute, "one 1+1x240")
 	long := `label_replace(vector(1), "le", "` + strings.Repeat("x", 50_000) + `", "", "")`

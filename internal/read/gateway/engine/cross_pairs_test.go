@@ -24,6 +24,7 @@ var pairCrossings = flag.Uint64("pair-crossings", suite.Size[uint64](1, 4), "how
 // TestFeaturesCrossedWithReplicas is TestFeaturesCrossed over series that several replicas send, each with its own troubles.
 // Nothing expires, since near the floor the choice may or may not count expired samples.
 func TestFeaturesCrossedWithReplicas(t *testing.T) {
+	suite.Large(t)
 	for seed := *firstSeed; seed < *firstSeed+*pairCrossings; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestPredictLinearOverAnInfinityAfterItsOrigin(t *testing.T) {
@@ -21,6 +22,7 @@ func TestPredictLinearOverAnInfinityAfterItsOrigin(t *testing.T) {
 }
 
 func TestAQuantileFromASummaryOfTheSeriesIsExactWhileEachShardHasFewValues(t *testing.T) {
+	suite.Large(t)
 	w := newWorld(t, placement.Layout{Shards: 48, Spread: 48})
 	w.now.Store(noon)
 	for i := range 48 * 3000 {

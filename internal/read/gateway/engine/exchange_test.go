@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/gateway/exchange"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // member adds a gateway's port to the map.
@@ -159,6 +160,7 @@ func TestAClientMayHangUpAsItsHomeAnswers(t *testing.T) {
 }
 
 func TestAHomeThatDoesNotAnswerFailsNoQuery(t *testing.T) {
+	suite.Large(t)
 	for name, answer := range map[string]rpc.Handler{
 		"late":     func(ctx context.Context, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() },
 		"failed":   func(context.Context, []byte) ([]byte, error) { return nil, context.Canceled },

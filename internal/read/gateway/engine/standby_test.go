@@ -9,11 +9,13 @@ import (
 
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/suite"
 )
 
 const ofAParameter = `sum(quantile_over_time(scalar(max(share)), x[2m]))`
 
 func TestAParametersNewValueIsAnsweredFromASummary(t *testing.T) {
+	suite.Large(t)
 	for _, req := range []engine.Request{{Query: ofAParameter, Start: noon, End: noon}, lastHour(ofAParameter, noon)} {
 		w, g := steered(t)
 		req.Start = max(req.Start, noon-30*minute)

@@ -1,0 +1,12 @@
+package consensus
+
+import (
+	"testing"
+
+	"harborline.example/tidemark/internal/suite"
+)
+
+func TestMain(m *testing.M) {
+	suite.MostlyWaits()
+	m.Run()
+}
