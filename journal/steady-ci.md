@@ -19,7 +19,7 @@ Four cores have 3,600 in 15 minutes, and the compiler takes a third. So removing
 | fewer seeds, six clusters a package in place of twelve, and about 25 tests left to the full suite | 17:43 | 3,760 |
 | about 75 left to it, among them the roll to a made-up release, which compiles most of the program again | 16:06 | 3,250 |
 
-After that, nine more tests went to the full suite, and three packages that mostly wait run 16 tests at once. Their gain is unknown, since the next run met a busier machine: the same first compiles took 4:55, against 3:43.
+After that, nine more tests went to the full suite, and three packages that mostly wait run 16 tests at once. Their gain is unknown, since the next run, of 18:16, met a busier machine: the same first compiles took 4:55, against 3:43.
 
 The full suite has every test and seed that it had. The default one keeps the named tests of the six promises and the three failures, and a run of real processes under faults.
 
