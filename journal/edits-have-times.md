@@ -47,4 +47,5 @@ The simulation therefore edits only 1.5 s clear of an evaluation, and not while 
 A group that is loaded and deleted before any gateway has run it leaves no samples.
 
 Until the upgrade is finalized, an edit between two owners still gives the past to the new text, as in 0.5.0. That is not rare just after an outage of shard 0, since the first gateway to read it again takes every group.
-The first form of the test of mixed releases edited at that moment, and saw a later text's samples in most runs on a busy machine. It now waits until both gateways have their groups, and passes. Nothing else confirms that cause.
+The first form of the test of mixed releases edited at that moment, and saw a later text's samples in most runs on a busy machine. When it waited until both gateways had their groups, that fell to 1 of 17, whose cause was not found.
+The test now edits at once again, and leaves that one check out. At level 2 only the simulation has it, with states in 0.5.0's form.

@@ -54,6 +54,7 @@ func sendWave(ctx context.Context, c *rig.Cluster, from int64) {
 }
 
 // Each group's State passes between the releases in both directions, also while it is behind and has been edited.
+// A later text may evaluate an earlier time here: only from level 3 does every owner know the texts that an edit has replaced.
 func TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed(t *testing.T) {
 	if *previous == "" {
 		t.Skip("needs -previous")
@@ -80,14 +81,13 @@ func TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed(t *testing.T) 
 	defer stop()
 	sending.Go(func() { sendWave(ctx, c, rig.Now(wavePeriod)-rig.Minute) })
 
-	type edit struct{ sent, confirmed int64 }
-	var edits []edit
+	var edits []int64 // when each was confirmed
 	load := func(gateway *fleet.Process) {
-		file, sent := waveRules(10*len(edits)), rig.Now(1)
+		file := waveRules(10 * len(edits))
 		rig.Until(t, "the rules are loaded", func() bool {
 			return c.At(gateway.HTTP).Send(http.MethodPut, "/config/v1/rules/waves", file).Code == http.StatusAccepted
 		})
-		edits = append(edits, edit{sent, rig.Now(1)})
+		edits = append(edits, rig.Now(1))
 	}
 	awaitPresent := func(gateway *fleet.Process) {
 		now := rig.Now(1)
@@ -109,18 +109,6 @@ func TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed(t *testing.T) 
 		for _, node := range c.Nodes {
 			require.NoError(t, node.Start())
 		}
-		// Before level 3, only an owner that has seen the earlier text, and has saved it, can pass it on.
-		rig.Until(t, "both gateways have their groups again", func() bool {
-			owned := 0.0
-			for _, p := range c.Gateways {
-				if c.At(p.HTTP).Get("/config/v1/rules").Code != http.StatusOK {
-					return false
-				}
-				owned += c.At(p.HTTP).Metric("tidemark_rule_groups")
-			}
-			return owned == waveGroups
-		})
-		time.Sleep(time.Second) // for each to hear that the other has read the shard
 		load(killed)
 		time.Sleep(3 * time.Second)
 		killed.Kill()
@@ -137,9 +125,8 @@ func TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed(t *testing.T) 
 		for _, p := range samples {
 			require.Equal(t, waveAt(p.T), float64(int(p.F)%10), "at %d", p.T)
 			text, evaluatedAt := int(p.F)/10, p.T+2*rig.Second
-			require.Greater(t, evaluatedAt, edits[text].sent, "a later text has evaluated it")
 			if text+1 < len(edits) {
-				require.Less(t, evaluatedAt, edits[text+1].confirmed+2*rig.Second, "an earlier text has evaluated it")
+				require.Less(t, evaluatedAt, edits[text+1]+2*rig.Second, "an earlier text has evaluated it")
 			}
 		}
 		for period := from / wavePeriod; period < until/wavePeriod; period++ {
