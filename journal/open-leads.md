@@ -23,4 +23,4 @@ Four leads about rules have been followed:
 | A firing was lost to undone edits. | [Each edit now has a time](edits-have-times.md), and the simulation undoes edits under faults. |
 | False pages from another group's recorded series. | [Real, and fixed](bugs/alert-sees-ahead-of-its-source.md). |
 | False pages when a collector's gateway is killed twice. | [One cause is fixed](bugs/second-kill-is-no-silence.md). The suspected one did not show. |
-| Pages and samples were lost while 0.4.0 and 0.5.0 were mixed. | Still open for pages. `TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed` (e2e/upgrade, with `-previous`) lost no sample with 0.5.0 and its successor. With ten clusters on four cores, 16 of 20 runs passed, one never saw a firing from the start of an outage, and three did not finish. That firing may have been joined to the one before it, or lost. CI leaves the test out until that is known. |
+| Pages and samples were lost while 0.4.0 and 0.5.0 were mixed. | Still open for pages. `TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed` (e2e/upgrade, with `-previous`) lost no sample with 0.5.0 and its successor. With ten clusters on four cores, 16 of 20 runs passed, one never saw a firing from the start of an outage, and three were cut off, two of them while waiting for a firing. Such a firing may have been joined to the one before it, or lost. CI leaves the test out until that is known. |
