@@ -34,7 +34,7 @@ The former primary then finds the key free, and creates it with an older checkpo
 
 ## A deletion of another metric stops a repair
 
-This is still open. In the third run, late samples revised `r:sum`, but `2 * r:sum` kept its first value at 13 times, even after a restart of the cluster. `r:sum` had been widened just before.
+In the third run, late samples revised `r:sum`, but `2 * r:sum` kept its first value at 13 times, even after a restart of the cluster. `r:sum` had been widened just before.
 
 A shard that is new to a rule's cursor tells all its deletions. After a restart it knows only their times, so each counts for every selector, and bars the rule's times that it overlaps. Five small clusters confirmed that:
 
@@ -49,6 +49,9 @@ A shard that is new to a rule's cursor tells all its deletions. After a restart 
 | ignore a new shard's deletions, since a metric's former shards log them too | This was the first plan, and it is wrong. A shard records no deletion that finds nothing, so one just after the move would be missed, and would change recorded samples. |
 | ignore those from before the metric came | A shard does not keep that position. |
 | save with each deletion the metrics from which it took samples | It mends the short window before a restart too, and looks right. It adds to the checkpoint's format, so it needs more care than a tester's hour allowed. |
+
+The last was built afterwards, as an optional section with a hash of each name. Saving the selectors would also have told a metric's series apart, but a deletion promises that its names leave the disk, and a hash of a label's value, such as an address, is easily undone.
+So a deletion of other series of the rule's own input can still bar a repair.
 
 ## The world that seemed to show too narrow bounds
 

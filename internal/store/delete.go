@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -109,9 +110,19 @@ func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error
 	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
 	isKept := moves.KeptForOthers(sh.Moves(), sh.id)
 	found, paired := map[segment.Key]bool{}, map[segment.Key]bool{} // Hundreds of selectors may overlap.
+	metrics := map[string]bool{}
 	for i := range t.searches {
 		search := &t.searches[i]
-		chosen := func(s *Series) bool { return t.chooses(search, s.Labels()) }
+		chosen := func(s *Series) bool {
+			lset := s.Labels()
+			if !t.chooses(search, lset) {
+				return false
+			}
+			if name := lset.Get(segment.NameLabel); !metrics[name] {
+				metrics[strings.Clone(name)] = true
+			}
+			return true
+		}
 		picks := func(s *Series) bool { return !found[s.key] && (!d.OnlyKept || isKept(s.Labels())) && chosen(s) }
 		stored, err := keysWhere(sh.Selection(search.shared, d.MinT, d.MaxT).in(t), picks)
 		if err != nil {
@@ -132,6 +143,7 @@ func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error
 		}
 	}
 	r.Keys = slices.Collect(maps.Keys(paired))
+	r.Metrics = segment.MetricSetOf(slices.Collect(maps.Keys(metrics))...)
 	return r, sh.addSeries(r, slices.Collect(maps.Keys(found)))
 }
 
@@ -326,7 +338,8 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 	return sh.remove(pos, *d, r, func(newest int64) {
 		sh.fence = fence
 		sh.noteDeleter(pos, d)
-		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, ID: d.ID, Range: segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
+		removed := segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}
+		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, ID: d.ID, Range: removed, Metrics: r.Metrics}, sh.floor)
 		sh.deleteBesideSamples(d)
 		if d.OnlyKept { // A suspicion may be about the shard's own series.
 			return

@@ -216,7 +216,7 @@ func (sh *Shard) prune(pos cluster.Position, step *widen.Entry, res *batch.Resul
 	}
 	return sh.remove(pos, *d, r, func(int64) {
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
-		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, Range: segment.AllTimes()}, sh.floor)
+		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, Range: segment.AllTimes(), Metrics: segment.MetricSetOf(step.Metric)}, sh.floor)
 		sh.mover.NoteRemoval(step.Metric)
 		sh.exemplarKeeper.Delete(d, isKept)
 	})

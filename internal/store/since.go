@@ -68,9 +68,13 @@ func (sh *Shard) DeletedSince(ms []*labels.Matcher, since cluster.Position) (ran
 	if !isHeld {
 		return []segment.Range{{MinT: math.MinInt64, MaxT: math.MaxInt64}}
 	}
+	metric, isNamed := segment.MetricOf(ms)
 	for _, d := range slices.Backward(all) {
 		if d.Index <= since.Index {
 			break
+		}
+		if isNamed && !d.Metrics.MayHave(metric) {
+			continue
 		}
 		if !d.Unseen && sh.recent.Load().mayHaveSelected(d.Index, ms) {
 			ranges = append(ranges, d.Range)

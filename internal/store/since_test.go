@@ -64,17 +64,33 @@ func TestARuleHearsOfEachDeletionThatMayConcernIt(t *testing.T) {
 }
 
 // After its input is widened, a rule asks the new shards for all their deletions. It repairs no time that one of those overlaps.
-func TestKnownADeletionOfAnotherMetricBarsRepairsAfterARestart(t *testing.T) {
+func TestADeletionOfAnotherMetricBarsNoRepairAfterARestart(t *testing.T) {
 	sh := storetest.New(t)
-	sh.AppendAll(labels.FromStrings("__name__", "other"), []int64{10, 20, 30}, []float64{1, 1, 1})
-	d := batch.Deletion{Selectors: [][]*labels.Matcher{matchersOf(t, `other`)}, MinT: 15, MaxT: 25}
+	for name, team := range map[string]string{"gone": "a", "cut": "a", "input": "b"} {
+		sh.AppendAll(labels.FromStrings("__name__", name, "team", team), []int64{10, 20, 30}, []float64{1, 1, 1})
+	}
+	d := batch.Deletion{Selectors: [][]*labels.Matcher{matchersOf(t, `{team="a"}`)}, MinT: 15, MaxT: 25}
 	sh.Entry(batch.Stamp{}.Append(nil, d.Append(nil)))
+	sh.Flush()
+	sh.Reopen()
 	require.Empty(t, sh.DeletedSince(matchersOf(t, `input`), cluster.Position{}))
+	for _, selector := range []string{`gone`, `cut`, `{team="a"}`} {
+		require.Equal(t, []segment.Range{{MinT: 15, MaxT: 25}}, sh.DeletedSince(matchersOf(t, selector), cluster.Position{}), selector)
+	}
+}
+
+// The rule reads only team b, whose samples are all there.
+func TestKnownADeletionOfOtherSeriesOfItsInputBarsARepairAfterARestart(t *testing.T) {
+	sh := storetest.New(t)
+	sh.AppendAll(labels.FromStrings("__name__", "input", "team", "a"), []int64{10, 20, 30}, []float64{1, 1, 1})
+	d := batch.Deletion{Selectors: [][]*labels.Matcher{matchersOf(t, `input{team="a"}`)}, MinT: 15, MaxT: 25}
+	sh.Entry(batch.Stamp{}.Append(nil, d.Append(nil)))
+	require.Empty(t, sh.DeletedSince(matchersOf(t, `input{team="b"}`), cluster.Position{}))
 
 	sh.Reopen()
 	var broken error
-	if ranges := sh.DeletedSince(matchersOf(t, `input`), cluster.Position{}); len(ranges) > 0 {
-		broken = fmt.Errorf("a metric that the shard has never had is said to have lost %v", ranges)
+	if ranges := sh.DeletedSince(matchersOf(t, `input{team="b"}`), cluster.Position{}); len(ranges) > 0 {
+		broken = fmt.Errorf("series that the shard has never had are said to have lost %v", ranges)
 	}
 	knownbug.Open(t, "other-deletion-bars-repair", broken)
 }

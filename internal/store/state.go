@@ -98,6 +98,8 @@ const (
 	stateMoves     wire.Field = 24
 	stateHorizon   wire.Field = 30
 	statePlaces    wire.Field = 1001 // after stateSeries
+
+	stateDeletedMetrics = wire.Optional + 510 // after stateDeletions
 )
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
@@ -113,6 +115,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
 	dst = statePlaces.AppendLarge(dst, len(st.series), st.appendPlaces)
 	dst = stateDeletions.Append(dst, st.deletions.Append)
+	dst = stateDeletedMetrics.AppendBytes(dst, st.deletions.AppendMetrics(nil))
 	dst = statePairs.Append(dst, st.legacy.Append)
 	dst = stateReplicas.AppendBytes(dst, st.encodedReplicas)
 	dst = stateWriters.AppendBytes(dst, st.encodedWriters)
@@ -168,6 +171,8 @@ func decodeSections(sections []byte) (st state, places []head.Place, err error) 
 			places = st.readPlaces(r)
 		case stateDeletions:
 			st.deletions = shardfile.ReadDeletions(r)
+		case stateDeletedMetrics:
+			st.deletions.ReadMetrics(r)
 		case stateRegisters:
 			st.registers = register.ReadTable(r)
 		case stateExemplars:

@@ -2,11 +2,15 @@ package segment
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math"
 	"runtime/debug"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
@@ -16,6 +20,38 @@ import (
 type Removal struct {
 	Keys []Key // ascending
 	Range
+	Metrics MetricSet // of those series
+}
+
+// A MetricSet holds the hashes of some metrics' names, eight bytes each and in order. It is stored after a deletion, when the
+// names themselves must be gone from the disk.
+type MetricSet string
+
+const metricHashBytes = 8
+
+func metricHash(name string) string {
+	return string(binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(name)))
+}
+
+// MetricSetOf takes names that do not repeat.
+func MetricSetOf(names ...string) MetricSet {
+	hashes := make([]string, len(names))
+	for i, name := range names {
+		hashes[i] = metricHash(name)
+	}
+	slices.Sort(hashes)
+	return MetricSet(strings.Join(hashes, ""))
+}
+
+// MayHave is true for any name if the set is empty, which stands for one that is not known.
+func (s MetricSet) MayHave(name string) bool {
+	hash := MetricSet(metricHash(name))
+	for i := 0; i+metricHashBytes <= len(s); i += metricHashBytes {
+		if s[i:i+metricHashBytes] == hash {
+			return true
+		}
+	}
+	return s == ""
 }
 
 // Has reports whether a series is one of them.

@@ -14,7 +14,8 @@ import (
 type Deletion struct {
 	Index, ID uint64
 	segment.Range
-	Unseen bool // it cleared the hidden remains of a metric, so no answer has changed
+	Unseen  bool              // it cleared the hidden remains of a metric, so no answer has changed
+	Metrics segment.MetricSet // that may have lost samples
 }
 
 // Touches reports whether the deletion may have changed a file of some extent.
@@ -97,7 +98,22 @@ func ReadDeletions(r *wire.Reader) (ds Deletions) {
 			return ds
 		}
 		r.Byte()
-		ds = append(ds, Deletion{r.Uvarint(), r.Uvarint(), segment.Range{MinT: r.Varint(), MaxT: r.Varint()}, mark == unseenMark})
+		ds = append(ds, Deletion{Index: r.Uvarint(), ID: r.Uvarint(), Range: segment.Range{MinT: r.Varint(), MaxT: r.Varint()}, Unseen: mark == unseenMark})
+	}
+}
+
+// AppendMetrics encodes what Append leaves out.
+func (ds Deletions) AppendMetrics(dst []byte) []byte {
+	for _, d := range ds {
+		dst = wire.AppendString(dst, string(d.Metrics))
+	}
+	return dst
+}
+
+// ReadMetrics completes a list from ReadDeletions.
+func (ds Deletions) ReadMetrics(r *wire.Reader) {
+	for i := range ds {
+		ds[i].Metrics = segment.MetricSet(r.String())
 	}
 }
 
