@@ -193,6 +193,7 @@ func (sh *Shard) eachStanding(slot uint32, v Vitals, now time.Time, visit func(u
 		}
 		// A replica's former name stops counting sooner than a series, or restarting a pair would triple the count for five minutes.
 		if sh.timesOf(stream).isActive(now) {
+			to |= isActive // A sample of such a stream needs no recount.
 			active++
 			if active > pairs.FreeStreams {
 				to |= isCounted

@@ -26,7 +26,8 @@ func (sh *Shard) noteStreamSample(own *series, slot uint32, t int64, v float64, 
 	s.oldest = min(s.oldest, t)
 	s.setNewest(max(s.newest, t))
 	sh.live.writes.Move(t)
-	isUsual := !s.is(unusual) && !value.IsStaleNaN(v) && c.LiveStreams() <= pairs.FreeStreams
+	mayBeSurplus := c.LiveStreams() > pairs.FreeStreams && (!appended || sh.live.tallyAt(slot).standing&isActive == 0)
+	isUsual := !s.is(unusual) && !value.IsStaleNaN(v) && !mayBeSurplus
 	if !isUsual && (!appended || sh.mayChangeCounts(t)) {
 		sh.touch(c.Slot())
 	}
