@@ -26,6 +26,7 @@ const (
 	isResident standing = 1 << iota // Count.Resident
 	isCounted                       // Count.Counted
 	isNewborn                       // Count.Newborn
+	isOverdue                       // Count.Overdue
 	isLive                          // MetricCount.Live
 	isActive                        // MetricCount.Active
 	isBehind                        // MetricCount.Behind
@@ -210,6 +211,9 @@ func (v Vitals) standing(now time.Time) standing {
 		if v.Oldest == v.Newest {
 			s |= isNewborn
 		}
+		if v.Newest < now.Add(-maxSilence).UnixMilli() {
+			s |= isOverdue
+		}
 	}
 	if v.Loaded {
 		return s
@@ -248,11 +252,11 @@ func (sh *Shard) setStanding(slot uint32, to standing, isBorn bool) {
 		m.behind += int32(by(isBehind))
 		m.old += int32(by(isOld))
 		s.traits &^= unusual
-		if to&^(isBehind|isOld) != usual {
+		if to&^(isOverdue|isBehind|isOld) != usual {
 			s.traits |= unusual
 		}
 	}
-	count := Count{}.Plus(Count{by(isResident), by(isCounted), by(isNewborn)}, int64(t.weight))
+	count := Count{}.Plus(Count{by(isResident), by(isCounted), by(isNewborn), by(isOverdue)}, int64(t.weight))
 	if count == (Count{}) {
 		return
 	}

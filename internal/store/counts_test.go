@@ -51,6 +51,7 @@ func fullCount(sh *store.Shard, groups groupCounts) map[string]store.MetricCount
 		} else {
 			isCounted := !v.Stale && max(v.Newest, v.Heard) >= now.Add(-5*time.Minute).UnixMilli()
 			count = store.Count{Resident: 1, Counted: oneIf(isCounted), Newborn: oneIf(isCounted && v.Oldest == v.Newest)}
+			count.Overdue = oneIf(isCounted && v.Newest < now.Add(-5*time.Minute).UnixMilli())
 			m := metrics[v.Labels.Get("__name__")]
 			m.Live += oneIf(!v.Loaded)
 			m.Active += oneIf(!v.Loaded && isActive)
@@ -190,6 +191,12 @@ func (n *countedNode) check() {
 			}
 		}
 		require.Equal(n.t, full, kept)
+	}
+	for g, count := range want {
+		if !n.isReviewed {
+			count.Overdue = n.kept[g].Overdue
+			want[g] = count
+		}
 	}
 	require.Equal(n.t, want, n.kept)
 }

@@ -44,11 +44,12 @@ type Count struct {
 	Resident int64 // all that are in memory
 	Counted  int64 // those with no stale marker, for which a sample has arrived in the last five minutes
 	Newborn  int64 // those of Counted that have only one sample
+	Overdue  int64 // those of Counted whose newest sample was over five minutes old at their last recount or Review
 }
 
 // Plus returns c with o added so many times.
 func (c Count) Plus(o Count, times int64) Count {
-	return Count{c.Resident + times*o.Resident, c.Counted + times*o.Counted, c.Newborn + times*o.Newborn}
+	return Count{c.Resident + times*o.Resident, c.Counted + times*o.Counted, c.Newborn + times*o.Newborn, c.Overdue + times*o.Overdue}
 }
 
 // Change is by how much a group's Count has changed.

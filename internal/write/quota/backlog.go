@@ -17,8 +17,8 @@ import (
 const (
 	// A series waits only for at least this part of the limit, so that a runaway does not wait for a few stragglers.
 	backlogPart = 64
-	// A sender that is less late than this waits for no series to end. Those may be another sender's, which stays behind.
-	leastLateness = time.Minute
+	// behindAfter is as in store.Count.Overdue.
+	behindAfter = 5 * time.Minute
 	// timeGrain, in milliseconds, bounds the size of a timeline.
 	timeGrain = 10_000
 )
@@ -78,10 +78,21 @@ func (l *Ledger) NoteLate(late []store.Late, now time.Time) {
 // EndReview says that every shard has told of all its late series since the last call.
 func (l *Ledger) EndReview() { l.backlogs = [2]backlog{{}, l.backlogs[0]} }
 
+func (a Ask) isBehind(now time.Time) bool { return a.Span.Oldest < now.Add(-behindAfter).UnixMilli() }
+
+// totalFor returns the node's size as a new series meets it. Series that are behind take no room from the present. Otherwise a
+// backlog that has just filled the node would cost its own sender, now on time, every new series for five minutes.
+func (l *Ledger) totalFor(measure int, ask Ask, now time.Time) int64 {
+	if measure == counted && !ask.isBehind(now) {
+		return l.total.Counted - l.total.Overdue
+	}
+	return measured(l.total, measure)
+}
+
 // mayWait reports whether series of the same job or metric take room that they would have given up by the time of a new
 // series' first sample.
 func (l *Ledger) mayWait(measure int, ask Ask, now time.Time) bool {
-	if measure == counted && ask.Span.Oldest >= now.Add(-leastLateness).UnixMilli() {
+	if measure == counted && !ask.isBehind(now) { // Those series take no room from it.
 		return false
 	}
 	for _, b := range l.backlogs {

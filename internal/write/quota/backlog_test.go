@@ -87,7 +87,7 @@ func TestABacklogOfShortLivedSeriesWaitsForRoom(t *testing.T) {
 		"with stale markers":              {100, oneJob, true, true},
 		"that fall silent":                {20, oneJob, false, true},
 		"each of a job of its own":        {20, ownJobs, false, true},
-		"too many, had they been on time": {800, oneJob, true, false},
+		"too many, had they been on time": {500, oneJob, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -98,6 +98,38 @@ func TestABacklogOfShortLivedSeriesWaitsForRoom(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The backlog has no stale markers, so its series count for five minutes after they have come. On time, all would have fitted.
+func TestABacklogThatHasJustFilledTheNodeCostsThePresentNothing(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		const perRun = 20
+		work, next := of("ci", "work"), 0
+		run := func(age time.Duration) map[batch.Cause]int {
+			next += perRun
+			return n.write(request{src: work, from: next - perRun, to: next, times: ago(age+10*time.Second, age)})
+		}
+		for age := limit / perRun * 10 * time.Second; age > 0; age -= 10 * time.Second {
+			require.Empty(t, run(age))
+		}
+		require.Equal(t, limit, n.counted())
+		require.Zero(t, n.scrape(of("service", "x"), 0, limit/4), "another job")
+		for range 36 {
+			n.pass(10 * time.Second)
+			require.Empty(t, run(0))
+		}
+	})
+}
+
+func TestASenderThatStaysBehindGivesARunawayNoMoreThanItsOwnSize(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		for range 10 {
+			n.pass(10 * time.Second)
+			n.write(request{src: of("app", "slow"), to: limit / 4, times: ago(10 * time.Minute)})
+			n.scrape(of("app", "runaway"), 0, 3*limit)
+		}
+		require.Equal(t, limit+limit/4, n.live())
+	})
 }
 
 func TestABacklogStillWaitsAfterARestart(t *testing.T) {

@@ -3,6 +3,9 @@ package quota
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
 )
@@ -18,5 +21,41 @@ func TestKnownALoadLetsARunawayPastTheLimit(t *testing.T) {
 			broken = fmt.Errorf("%d series count, with a limit of %d", n.counted(), limit)
 		}
 		knownbug.Open(t, "restore-frees-runaway-job", broken)
+	})
+}
+
+func TestKnownARunawayThatWasNeverRefusedDoublesAfterARestart(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		runaway := of("bad", "x")
+		for size := 100; size < limit; size += 100 {
+			require.Zero(t, n.scrape(runaway, 0, size))
+		}
+		n.start(Restore(limit, n.ledger.Save(time.Now())))
+		n.scrape(runaway, 0, 4*limit)
+		require.LessOrEqual(t, n.live(), 2*limit)
+		require.Zero(t, n.scrape(of("newcomer", "y"), 0, limit/16))
+		var broken error
+		if n.counted() > limit+limit/reservePart {
+			broken = fmt.Errorf("%d series count, with a limit of %d", n.counted(), limit)
+		}
+		knownbug.Open(t, "unrefused-runaway-doubles", broken)
+	})
+}
+
+// The churning tenant never has more than an eighth of the limit without a stale marker, so a quota of a sixteenth allows it.
+func TestKnownOneTenantsChurnLeavesAnotherOnlyTheReserve(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		churn := of("ci", "__tenant__/a/work")
+		n.culls = true
+		for first := 0; first < 3*limit; first += limit / 8 {
+			n.scrape(churn, first, first+limit/8)
+			n.end(churn, first, first+limit/8)
+		}
+		require.Zero(t, n.scrape(of("api", "__tenant__/b/small"), 0, limit/32))
+		var broken error
+		if refused := n.scrape(of("api", "__tenant__/b/large"), 0, limit/4); refused > 0 {
+			broken = fmt.Errorf("%d series are refused while %d count, with a limit of %d", refused, n.counted(), limit)
+		}
+		knownbug.Open(t, "churn-leaves-only-the-reserve", broken)
 	})
 }

@@ -48,7 +48,7 @@ type Ledger struct {
 	groups   map[store.Group]*group
 	tenanted int // how many groups are not the default tenant's
 	reserves [measures]reserve
-	roomyAt  time.Time // when the node was last seen not to be full
+	roomyAt  time.Time // when the node was last seen not to be full, by either measure
 	refusals map[key]refusal
 	backlogs [2]backlog // since the last review ended, and of the period before
 	visits   int64      // of groups, which tests count
@@ -71,6 +71,10 @@ func (l *Ledger) Total() store.Count { return l.total }
 
 func (l *Ledger) limitOf(measure int) int64 { return l.limit << measure }
 
+func (l *Ledger) hasRoom(measure int) bool {
+	return measured(l.total, measure) < l.limitOf(measure)-l.limit/fullPart
+}
+
 // Count takes what senders and time have changed on a shard.
 func (l *Ledger) Count(changes []store.Change, now time.Time) {
 	for _, c := range changes {
@@ -88,7 +92,7 @@ func (l *Ledger) Inherit(changes []store.Change, now time.Time) {
 // visit returns a group as it is now. One that has no series is not in l.groups.
 func (l *Ledger) visit(id store.Group, now time.Time) *group {
 	l.visits++
-	if l.total.Counted < l.limit-l.limit/fullPart {
+	if l.hasRoom(counted) && l.hasRoom(resident) {
 		l.roomyAt = now
 	}
 	g := l.groups[id]
@@ -162,6 +166,9 @@ func (l *Ledger) Admit(asks []Ask, now time.Time) (causes []batch.Cause, reserve
 			causes[i] = l.judge(ask, g, now)
 			c.Counted = ask.Weight
 			c.Newborn = ask.Weight
+			if ask.isBehind(now) {
+				c.Overdue = ask.Weight
+			}
 			c.Born = true
 		}
 		if causes[i] != 0 {
@@ -195,7 +202,7 @@ func (l *Ledger) judgeHistory(ask Ask) batch.Cause {
 func (l *Ledger) judge(ask Ask, g *group, now time.Time) (cause batch.Cause) {
 	for m := range measures {
 		switch {
-		case measured(l.total, m)+ask.Weight <= l.limitOf(m):
+		case l.totalFor(m, ask, now)+ask.Weight <= l.limitOf(m):
 		case measured(g.Count, m)+ask.Weight <= g.allowance(m):
 		case l.reserveHasRoom(m, ask, g, now):
 		case l.mayWait(m, ask, now):

@@ -100,6 +100,20 @@ func TestSeriesThatHaveEndedCannotFillTheMemory(t *testing.T) {
 	})
 }
 
+// A job that passed for steady would give back what it had taken of the reserve, and the next job would take that.
+func TestShortJobsThatHoldStillCannotFillTheMemory(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		for run := range 4 * limit / 40 {
+			job := of(fmt.Sprint("ci", run), "work")
+			for range 3 {
+				n.scrape(job, 0, 40)
+			}
+			n.end(job, 0, 40)
+		}
+		require.LessOrEqual(t, n.live(), 2*limit+limit/4)
+	})
+}
+
 func TestTheReserveIsBounded(t *testing.T) {
 	withNode(t, func(t *testing.T, n *node) {
 		n.scrape(func(i int) labels.Labels { return of(fmt.Sprint(i), fmt.Sprint("x", i))(0) }, 0, 5000)
