@@ -126,6 +126,7 @@ func Run(ctx context.Context, cfg Config) error {
 	measuring.Go(func() { limits.keepWatching(ctx) })
 	measuring.Go(func() { limits.stalls.run(ctx) })
 	measuring.Go(func() { limits.keepSaving(ctx) })
+	measuring.Go(func() { limits.keepProbing(ctx) })
 	page := web.Handler(func() string { return agent.Map().Tenant() })
 	handler.MountForTenant("GET /{$}", api.Read, page)
 	handler.MountForTenant("GET /assets/", api.Read, page)
