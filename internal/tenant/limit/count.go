@@ -14,7 +14,7 @@ import (
 // This file decides when a ledger counts its tenant's series, and takes the result.
 
 const (
-	// A tenant that may be above its quota is counted every watchEvery, or at the pace that keeps counting to one part in watchPart.
+	// A tenant that was above its quota, with the series admitted since, is counted every watchEvery, or at the pace that keeps counting to one part in watchPart.
 	watchEvery, watchPart = 5 * time.Second, 10
 	// Any other is counted after maxCountAge, or once it has been granted maxUncounted series.
 	maxCountAge, maxUncounted = time.Minute, 100_000
@@ -64,7 +64,7 @@ func (l *ledger) isDue(quota Quota, term uint64) bool {
 	case time.Since(l.failedAt) < watchEvery, age < l.paceLocked():
 		return false
 	}
-	mayBeAbove := l.room.live+l.late.inFlight > l.room.Quota || !l.room.RefusedAt.IsZero()
+	mayBeAbove := l.room.total+l.late.inFlight > l.room.Quota || !l.room.RefusedAt.IsZero()
 	return mayBeAbove || len(l.uncounted) > maxUncounted || age > maxCountAge
 }
 
@@ -104,6 +104,9 @@ func (l *ledger) count(ctx context.Context, rest time.Duration, quota Quota, ter
 	close(l.counting)
 	l.counting = nil
 	l.maybeReloadLocked()
+	if term != l.term {
+		l.takeLaterStartLocked()
+	}
 	l.term = term
 	l.quota = quota
 	if err != nil {
@@ -126,7 +129,7 @@ func (l *ledger) count(ctx context.Context, rest time.Duration, quota Quota, ter
 // settleLocked takes out of uncounted the series that a count has found, and those that can no longer arrive. It adds the rest to the count.
 func (l *ledger) settleLocked(count Count, live []Key) tally {
 	// The tenant had the fewest series if all that ended did so before any of the admitted ones began.
-	t := tally{sizes: count.Sizes, live: count.Live, least: sumOf(count.Sizes) - int64(len(live))}
+	t := tally{sizes: count.Sizes, live: count.Live, lives: count.Lives, least: sumOf(count.Sizes) - int64(len(live))}
 	l.late.observe(count)
 	landed, uncounted := map[Key]time.Time{}, map[Key]admission{}
 	for key, at := range l.landed {
@@ -146,6 +149,7 @@ func (l *ledger) settleLocked(count Count, live []Key) tally {
 		default:
 			uncounted[key] = a
 			t.sizes[a.metric]++
+			t.lives[a.metric]++
 			t.live++
 		}
 	}
@@ -161,4 +165,15 @@ func (l *ledger) maybeReloadLocked() {
 	saved := l.cluster.Saved(l.tenant)
 	saved.Quota = cmp.Or(saved.Quota, l.room.Quota)
 	l.room.Standing = saved
+}
+
+// takeLaterStartLocked follows a change of term. Another home may have seen the tenant within its quota while this one was away.
+func (l *ledger) takeLaterStartLocked() {
+	if l.room.AboveSince.IsZero() {
+		return
+	}
+	since := l.cluster.Saved(l.tenant).AboveSince
+	if since.IsZero() || since.After(l.room.AboveSince) {
+		l.room.AboveSince = since
+	}
 }

@@ -43,7 +43,7 @@ const (
 	AtTwice     Cause = "twice"      // the tenant has twice its quota, and the metric has grown
 	Overdue     Cause = "overdue"    // the tenant has been above its quota for HeadroomLasts, and the metric has grown
 	AtCeiling   Cause = "ceiling"    // the other metrics have used their quarter
-	TooManyLive Cause = "live"       // the tenant has livePerQuota times its quota, with the series that have ended
+	TooManyLive Cause = "live"       // the tenant, or the metrics that grew, have livePerQuota times the quota, with the series that have ended
 	MetricFull  Cause = "per_metric" // the metric has Quota.SeriesPerMetric
 	NeverGotIn  Cause = "marker"     // it has only a stale marker, and follows other refusals
 )
@@ -79,12 +79,15 @@ type headroom struct {
 	total  int64            // of sizes
 	others int64            // of sizes outside Grown, while the tenant is at its bound
 	live   int64            // total, and the series that have ended within the last 15 minutes
+
+	grownLive int64 // the part of live that is in Grown
 }
 
 // A tally is a count of a tenant's series, as headroom takes it.
 type tally struct {
 	sizes map[Metric]int64
 	live  int64
+	lives map[Metric]int64 // live, by metric
 	// least is the fewest series that the tenant can have had since the count before.
 	least int64
 }
@@ -117,6 +120,10 @@ func (h *headroom) observe(t tally, quota Quota, now time.Time) {
 		if isNewQuota { // Otherwise each restart that loses the Standing would add a quarter.
 			h.OthersLimit -= h.total - h.bound()
 		}
+	}
+	h.grownLive = 0
+	for m := range h.Grown {
+		h.grownLive += t.lives[m]
 	}
 }
 
@@ -211,7 +218,7 @@ func (h *headroom) refusal(m Metric, isComputed bool, fewer int64, now time.Time
 		return MetricFull
 	case h.total-fewer < h.bound():
 		// Series that have ended can come back unasked. So a runaway whose target fails every other scrape would gain with each.
-		if hasGrown && h.refusedWithin(HeadroomLasts, now) && h.live-fewer >= livePerQuota*h.Quota {
+		if hasGrown && h.refusedWithin(HeadroomLasts, now) && h.grownLive-fewer >= livePerQuota*h.Quota {
 			return TooManyLive
 		}
 		return ""
@@ -248,7 +255,9 @@ func (h *headroom) add(m Metric, isComputed bool, now time.Time) {
 	h.sizes[m]++
 	h.total++
 	h.live++
-	if !h.Grown[m] {
+	if h.Grown[m] {
+		h.grownLive++
+	} else {
 		h.others++
 	}
 	if h.total >= h.bound() && !h.isAtBound() {

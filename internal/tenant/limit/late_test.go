@@ -74,3 +74,14 @@ func TestARequestOfManyTimesIsJudgedInFewCounts(t *testing.T) {
 		})
 	}
 }
+
+func TestTheBoundOfLateSeriesCountsEarlierRollouts(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		for release := range 4 {
+			require.Zero(t, w.keep(2*time.Minute, samplesOf("m", 100*release, 90)))
+			w.write(markers(samplesOf("m", 100*release, 90)))
+		}
+		late := dated(time.Now().Add(-time.Minute), samplesOf("m", 1000, 90))
+		w.requireCause(TooManyLive, late)
+	})
+}

@@ -100,6 +100,40 @@ func TestTheHeadroomEndsAfter15MinutesWhateverGatewaysRestart(t *testing.T) {
 	})
 }
 
+func TestAHomeThatWasAwayLearnsThatItsTenantWasWithinTheQuota(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		moveHome := func(to int) {
+			w.change(func() {
+				w.home = to
+				w.term++
+			})
+		}
+		steady, first, second := samplesOf("steady", 0, 90), samplesOf("m", 0, 20), samplesOf("m", 20, 20)
+		require.Zero(t, w.keep(12*time.Minute, steady, first))
+		moveHome(1)
+		w.write(markers(first))
+		require.Zero(t, w.keep(30*time.Second, steady))
+		require.Zero(t, w.keep(30*time.Second, steady, second))
+		moveHome(0)
+		require.Zero(t, w.keep(5*time.Minute, steady, second))
+		require.Zero(t, w.write(samplesOf("m", 40, 50)))
+	})
+}
+
+// The three releases have more than three times the quota between them.
+func TestTheRollbackOfARunawayLosesNothing(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		release := func(n, requests int) []sample {
+			return slices.Concat(samplesOf("steady", 1000*n, 60), samplesOf("requests", 1000*n, requests))
+		}
+		require.Zero(t, w.keep(time.Minute, release(0, 20)))
+		w.write(markers(release(0, 20)))
+		require.Positive(t, w.keep(2*time.Minute, release(1, 500)))
+		w.write(markers(release(1, 500)))
+		require.Zero(t, w.write(release(2, 20)))
+	})
+}
+
 func TestARestartThatLosesTheStandingAddsNoRoom(t *testing.T) {
 	inWorld(t, 100, func(w *world) {
 		w.withRunaway()
@@ -294,6 +328,19 @@ func TestAClaimDoesNotWaitForACountPastItsDeadline(t *testing.T) {
 		began := time.Now()
 		require.True(t, w.gateways[0].limits.Judge(ctx, Claim{Quota: 10, New: true, Keys: []Key{{}}}, w.term).ForNow)
 		require.Equal(t, time.Second, time.Since(began))
+	})
+}
+
+// Each count asks every shard. A thousand such tenants, counted every 5 s, once took four cores.
+func TestATenantThatIsBackWithinItsQuotaIsCountedOnceAMinute(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		old, next := samplesOf("m", 0, 100), samplesOf("m", 100, 100)
+		w.keep(scrapeEvery, old)
+		w.keep(scrapeEvery, next, markers(old))
+		w.keep(time.Minute, next)
+		w.change(func() { w.counts = 0 })
+		w.keep(5*time.Minute, next)
+		w.change(func() { require.LessOrEqual(t, w.counts, 5) })
 	})
 }
 

@@ -59,3 +59,21 @@ func TestKnownOneTenantsChurnLeavesAnotherOnlyTheReserve(t *testing.T) {
 		knownbug.Open(t, "churn-leaves-only-the-reserve", broken)
 	})
 }
+
+func TestKnownSeriesThatEndedJustBeforeARestartCountAgain(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		const size = limit * 7 / 8
+		for range 3 {
+			n.scrape(of("api", "x"), 0, size)
+		}
+		n.end(of("api", "x"), 0, size)
+		n.sh.Flush()
+		n.sh.Reopen()
+		n.start(New(limit))
+		var broken error
+		if refused := n.scrape(of("api", "renamed"), 0, size); refused > 0 {
+			broken = fmt.Errorf("%d series are refused for the sake of ended ones", refused)
+		}
+		knownbug.Open(t, "restart-forgets-markers", broken)
+	})
+}
