@@ -41,7 +41,7 @@ func datings() map[string][]string {
 			"store Apply", "store Behind", "store Ended", "store ForgetArrivals",
 			"store reviewFrom", "store standing", "store appendLate",
 			"store forgottenEndings", "store newShard", "store over", "write/quota NoteLate",
-			"write/quota Save", "write/quota mayWait",
+			"write/quota Save", "write/quota isBehind",
 		},
 		"it decides when work is done, or in what pieces": {
 			"store keepTails", "store/shardfile MergeSpan", "store oldSamples", "store/moves sliceEnd",
