@@ -102,6 +102,7 @@ func TestOldSamplesLiveOnlyInTheBucket(t *testing.T) {
 			require.Equal(t, http.StatusServiceUnavailable, a.Code, a.Body)
 			require.Contains(t, a.Body, "cannot read from the bucket")
 		}
+		require.Equal(t, http.StatusServiceUnavailable, c.Export("old_total", 60*day, now).Code)
 		c.Write(rig.Series(old[0].Metric.String(), now-rig.Hour, now, rig.Minute, func(i int) float64 { return float64(i) }))
 		require.NoError(t, c.Acked.Verify(c.Ask(recent)))
 		require.Contains(t, c.Get(fmt.Sprint("/api/v1/label/pod/values?start=", first/1000)).Body, "p29-7")
@@ -126,6 +127,7 @@ func TestOldSamplesLiveOnlyInTheBucket(t *testing.T) {
 		conflict := rig.Series(old[2].Metric.String(), first, first, 1, func(int) float64 { return 7 })
 		require.Equal(t, http.StatusBadRequest, c.TryWrite(conflict).Code)
 		c.Check(rig.Query{Expr: `sum(count_over_time(old_total[60d]))`, End: now, Exact: true})
+		require.NoError(t, c.Acked.VerifyExport(c.Export("old_total", 60*day, now)))
 	})
 
 	t.Run("a crash and a lost disk", func(t *testing.T) {

@@ -121,6 +121,37 @@ func TestARealPrometheusReadsFromTidemark(t *testing.T) {
 	}
 }
 
+func TestARealPrometheusReadsTwoClustersAsOne(t *testing.T) {
+	rig.Parallel(t)
+	east, west, end := rig.Start(t, rig.Options{Nodes: 1}), rig.Start(t, rig.Options{Nodes: 1}), rig.Now(minute)
+	start, both := end-40*minute, rig.Prometheus(t, "")
+	// A third of the series is in each cluster alone. The others moved from one to the other, and both have the ten minutes between.
+	for pod := range 90 {
+		name := fmt.Sprintf(`requests_total{job="j%d", pod="%d"}`, pod%4, pod)
+		whole := rig.Series(name, start+int64(pod), end, 15*second, func(i int) float64 { return float64(i % 70 * pod) })
+		both.Write(whole)
+		switch pod % 3 {
+		case 0:
+			east.Write(whole)
+		case 1:
+			west.Write(whole)
+		default:
+			east.Write(promql.Series{Metric: whole.Metric, Floats: whole.Floats[:100]})
+			west.Write(promql.Series{Metric: whole.Metric, Floats: whole.Floats[60:]})
+		}
+	}
+	reader := rig.Prometheus(t, fmt.Sprintf(`remote_read: [{url: "%s/api/v1/read", read_recent: true}, {url: "%s/prometheus/api/v1/read", read_recent: true}]`, east.URL, west.URL))
+	for _, q := range []rig.Query{
+		{Expr: `requests_total[1h]`, End: end},
+		{Expr: `rate(requests_total[2m])`, Start: start, End: end, Step: minute},
+		{Expr: `sum by (job) (requests_total) / on () group_left count(requests_total offset 3m)`, Start: start, End: end, Step: minute},
+	} {
+		want := resultOf(both, q)
+		require.NotEmpty(t, want, q.Expr)
+		require.Equal(t, want, resultOf(reader, q), q.Expr)
+	}
+}
+
 // encodedSeries leaves out the hints of counter resets, which depend on where chunks end.
 func encodedSeries(t *testing.T, result *prompb.QueryResult) (all []string) {
 	for _, s := range result.Timeseries {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,10 +27,11 @@ const (
 // load is some teams that write and read through all gateways. They retry nothing, and the first fault ends the load.
 type load struct {
 	*rig.Cluster
-	ctx     context.Context
-	drained atomic.Pointer[fleet.Process] // the gateway that a load balancer has taken out
-	turn    atomic.Int64
-	rounds  [teams]atomic.Int64
+	ctx       context.Context
+	drained   atomic.Pointer[fleet.Process] // the gateway that a load balancer has taken out
+	finalized atomic.Bool                   // and every gateway has heard of it
+	turn      atomic.Int64
+	rounds    [teams]atomic.Int64
 }
 
 // A team is the only writer of its metric, so it knows which samples an answer must have.
@@ -98,7 +100,21 @@ func (l *load) round(tm *team, n int64) error {
 	if panel.Path != engine.PathSummary {
 		return fmt.Errorf("a panel left its summary: %+v", panel.Trace)
 	}
-	return l.Acked.Verify(l.gateway().Ask(tm.everySample()))
+	if err := l.Acked.Verify(l.gateway().Ask(tm.everySample())); err != nil {
+		return err
+	}
+	return l.export(tm)
+}
+
+// export allows for a refusal until the upgrade is finalized.
+func (l *load) export(tm *team) error {
+	isDue := l.finalized.Load()
+	a := l.gateway().Export(tm.metric, rig.Second, tm.newest)
+	isOld := a.Code == http.StatusNotFound || (a.Code == http.StatusBadRequest && strings.Contains(a.Body, "upgrade finalize"))
+	if isOld && !isDue {
+		return nil
+	}
+	return l.Acked.VerifyExport(a)
 }
 
 func (l *load) gateway() rig.Client {

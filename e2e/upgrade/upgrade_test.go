@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -66,6 +67,10 @@ func TestALoadedClusterRollsForwardAndBackAndFinalizes(t *testing.T) {
 	last := l.upgrade("finalize")
 	require.Equal(t, report{State: "done", Level: mixed.NewestLevel, NewestLevel: mixed.NewestLevel}, last)
 	require.Equal(t, last, l.upgrade("finalize"))
+	for _, g := range l.Gateways {
+		rig.Until(t, g.ID+" serves remote read", func() bool { return l.At(g.HTTP).Export("none", 1, 1).Code == http.StatusOK })
+	}
+	l.finalized.Store(true)
 	l.requireProgress()
 	if addsLevel {
 		l.requireNoWayBack(older)
