@@ -1,14 +1,18 @@
 package page
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"google.golang.org/protobuf/encoding/protowire"
 
+	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -27,9 +31,8 @@ const samplesPerChunk = 120
 
 // An Encoder makes the Data of one series after another. The zero value is ready.
 type Encoder struct {
-	xor     []*chunkenc.XORChunk // reused for each series
-	chunked prompb.ChunkedSeries
-	plain   prompb.TimeSeries
+	scratch []byte
+	chunk   prompb.Chunk
 }
 
 // Append encodes samples onto dst. hs is empty, or parallel to ts with nil for floats. It adds nothing if the client
@@ -68,22 +71,40 @@ func AppendMessage(dst []byte, m Message) ([]byte, error) {
 	return dst, err
 }
 
-func (e *Encoder) appendSamples(dst []byte, ts []int64, vs []float64, hs []*histogram.FloatHistogram) ([]byte, error) {
-	e.plain = prompb.TimeSeries{Samples: e.plain.Samples[:0]}
+// The tags of the protobuf fields that are written here.
+const (
+	seriesSample    = 2<<3 | byte(protowire.BytesType)
+	seriesChunk     = 2<<3 | byte(protowire.BytesType)
+	seriesHistogram = 4<<3 | byte(protowire.BytesType)
+	sampleValue     = 1<<3 | byte(protowire.Fixed64Type)
+	sampleTime      = 2<<3 | byte(protowire.VarintType)
+)
+
+// appendSamples does not leave floats to the generated code, which is slower and turns -0 into 0.
+func (e *Encoder) appendSamples(dst []byte, ts []int64, vs []float64, hs []*histogram.FloatHistogram) (_ []byte, err error) {
 	for i, t := range ts {
 		if h := histogramAt(hs, i); h != nil {
-			e.plain.Histograms = append(e.plain.Histograms, prompb.FromFloatHistogram(t, h))
-		} else {
-			e.plain.Samples = append(e.plain.Samples, prompb.Sample{Timestamp: t, Value: vs[i]})
+			if e.scratch, err = appendHistogram(e.scratch[:0], t, h); err != nil {
+				return nil, err
+			}
+			dst = protowire.AppendBytes(append(dst, seriesHistogram), e.scratch)
+			continue
 		}
+		const tagsAndValue = 10
+		dst = append(dst, seriesSample, byte(tagsAndValue+protowire.SizeVarint(uint64(t))), sampleValue)
+		dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(vs[i]))
+		dst = protowire.AppendVarint(append(dst, sampleTime), uint64(t))
 	}
-	return AppendMessage(dst, &e.plain)
+	return dst, nil
+}
+
+func appendHistogram(dst []byte, t int64, h *histogram.FloatHistogram) ([]byte, error) {
+	dst, err := AppendMessage(dst, new(prompb.FromFloatHistogram(t, h)))
+	return native.KeepSum(dst, h), err
 }
 
 func (e *Encoder) appendChunks(dst []byte, ts []int64, vs []float64, hs []*histogram.FloatHistogram) (_ []byte, err error) {
-	e.chunked.Chunks = e.chunked.Chunks[:0]
-	floatChunks := 0
-	for lo := 0; lo < len(ts); {
+	for lo := 0; lo < len(ts) && err == nil; {
 		hi := min(lo+samplesPerChunk, len(ts))
 		isFloat := histogramAt(hs, lo) == nil
 		for i := lo + 1; i < min(hi, len(hs)); i++ {
@@ -92,73 +113,44 @@ func (e *Encoder) appendChunks(dst []byte, ts []int64, vs []float64, hs []*histo
 			}
 		}
 		if isFloat {
-			err = e.addFloats(e.emptyXOR(floatChunks), ts[lo:hi], vs[lo:hi])
-			floatChunks++
+			e.scratch = appendXOR(e.scratch[:0], ts[lo:hi], vs[lo:hi])
+			dst, err = e.appendChunk(dst, prompb.Chunk_XOR, e.scratch, ts[lo], ts[hi-1])
 		} else {
-			err = e.addHistograms(ts[lo:hi], hs[lo:hi])
-		}
-		if err != nil {
-			return nil, err
+			dst, err = e.appendHistogramChunks(dst, ts[lo:hi], hs[lo:hi])
 		}
 		lo = hi
 	}
-	return AppendMessage(dst, &e.chunked)
+	return dst, err
 }
 
-// emptyXOR returns the i-th of the reused chunks.
-func (e *Encoder) emptyXOR(i int) *chunkenc.XORChunk {
-	if i == len(e.xor) {
-		e.xor = append(e.xor, chunkenc.NewXORChunk())
-	}
-	chunk := e.xor[i]
-	chunk.Reset(append(chunk.Bytes()[:0], 0, 0)) // A chunk begins with its number of samples.
-	return chunk
+func (e *Encoder) appendChunk(dst []byte, kind prompb.Chunk_Encoding, data []byte, first, last int64) ([]byte, error) {
+	e.chunk = prompb.Chunk{MinTimeMs: first, MaxTimeMs: last, Type: kind, Data: data}
+	dst = protowire.AppendVarint(append(dst, seriesChunk), uint64(e.chunk.Size()))
+	return AppendMessage(dst, &e.chunk)
 }
 
-func (e *Encoder) add(chunk chunkenc.Chunk, first, last int64) {
-	e.chunked.Chunks = append(e.chunked.Chunks, prompb.Chunk{
-		MinTimeMs: first, MaxTimeMs: last, Type: prompb.Chunk_Encoding(chunk.Encoding()), Data: chunk.Bytes(),
-	})
-}
-
-func (e *Encoder) addFloats(chunk *chunkenc.XORChunk, ts []int64, vs []float64) error {
-	appender, err := chunk.Appender()
-	if err != nil {
-		return err
-	}
-	for i, t := range ts {
-		appender.Append(0, t, vs[i])
-	}
-	e.add(chunk, ts[0], ts[len(ts)-1])
-	return nil
-}
-
-// addHistograms adds several chunks if the appender asks for that, as at a counter reset.
-func (e *Encoder) addHistograms(ts []int64, hs []*histogram.FloatHistogram) error {
+// appendHistogramChunks adds several if the appender asks for that, as at a counter reset.
+func (e *Encoder) appendHistogramChunks(dst []byte, ts []int64, hs []*histogram.FloatHistogram) ([]byte, error) {
 	var chunk chunkenc.Chunk = chunkenc.NewFloatHistogramChunk()
 	appender, err := chunk.Appender()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	first := ts[0]
 	for i, t := range ts {
 		var next chunkenc.Chunk
 		var recoded bool
 		next, recoded, appender, err = appender.AppendFloatHistogram(nil, 0, t, hs[i], false)
-		if err != nil {
-			return err
-		}
-		if next == nil {
-			continue
-		}
-		if !recoded {
-			e.add(chunk, first, ts[i-1])
+		if err == nil && next != nil && !recoded {
+			dst, err = e.appendChunk(dst, prompb.Chunk_FLOAT_HISTOGRAM, chunk.Bytes(), first, ts[i-1])
 			first = t
 		}
-		chunk = next
+		if err != nil {
+			return nil, err
+		}
+		chunk = cmp.Or(next, chunk)
 	}
-	e.add(chunk, first, ts[len(ts)-1])
-	return nil
+	return e.appendChunk(dst, prompb.Chunk_FLOAT_HISTOGRAM, chunk.Bytes(), first, ts[len(ts)-1])
 }
 
 // appendLatest leaves out a stale marker, which no format of exposition has.
@@ -171,7 +163,7 @@ func appendLatest(dst []byte, t int64, v float64, h *histogram.FloatHistogram) (
 	if h == nil {
 		return wire.AppendFloat(dst, v), nil
 	}
-	encoded, err := AppendMessage(nil, new(prompb.FromFloatHistogram(t, h)))
+	encoded, err := appendHistogram(nil, t, h)
 	return wire.AppendBytes(dst, encoded), err
 }
 

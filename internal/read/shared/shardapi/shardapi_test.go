@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/shared/page"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/wire/wiretest"
 )
@@ -27,7 +28,10 @@ type message interface {
 }
 
 func blanks() []message {
-	return []message{&Request{}, &Response{}, &SamplesRequest{}, &SamplesResponse{}, &LookupRequest{}, &LookupResponse{}, &NewsRequest{}, &News{}, &ChangesRequest{}, &ChangesResponse{}}
+	return []message{
+		&Request{}, &Response{}, &SamplesRequest{}, &SamplesResponse{}, &LookupRequest{}, &LookupResponse{}, &NewsRequest{}, &News{},
+		&ChangesRequest{}, &ChangesResponse{}, &PageRequest{}, &PageResponse{},
+	}
 }
 
 // examples are in the order of blanks.
@@ -67,6 +71,9 @@ func examples() []message {
 		&ChangesResponse{Shards: []ShardChanges{
 			{OK: true, Position: pos, Floor: 4, Deleting: true, Written: []SelectorRange{{0, 5, 6}}, Deleted: []SelectorRange{{1, math.MinInt64, 8}}}, {},
 		}},
+		&PageRequest{Form: page.Latest, Matchers: [][]*labels.Matcher{ms}, Starts: []int64{-1}, End: 5, Span: page.Span{After: lset}, MaxBytes: 9,
+			Pivots: page.LeastPivots, Shards: []cluster.ShardID{2}, Pins: pins},
+		&PageResponse{Shards: attests, Grids: grids, Series: []page.Series{{Labels: lset, Data: []byte{1}}}, Pivots: []page.Pivot{{Labels: lset, Bytes: 7}}},
 	}
 }
 
