@@ -35,7 +35,7 @@ const (
 	maxPageBytes = 16 << 20
 	// A stream holds the page that it sends, that page's encoding, and the next page with its decoded labels.
 	pagesHeld = 4
-	// A probe asks for this fraction of a page, which is so little that it goes on while large queries fill the memory.
+	// A first round asks for this fraction of a page.
 	probesPerPage = 4
 	// allPivots are asked for from all nodes together.
 	allPivots = 1024
@@ -69,11 +69,7 @@ func (e *Engine) Stream(ctx context.Context, s Stream) error {
 
 	// Most reads are small, and end with this round.
 	memory := account{e: e}
-	first, err := r.ask(ctx, all, r.pageBytes/r.nodes, memory.charge)
-	if errors.Is(err, errFull) {
-		memory.release()
-		first, err = r.probe(ctx, all, memory.charge)
-	}
+	first, err := r.probe(ctx, all, memory.charge)
 	if err == nil {
 		err = r.hold(ctx, first)
 	}
@@ -96,7 +92,7 @@ func (r *streamRead) hold(ctx context.Context, first finding) error {
 		return nil
 	}
 	pool, bytes := r.e.large.unsent, pagesHeld*r.pageBytes
-	if isWhole && first.bytes <= r.pageBytes/probesPerPage {
+	if isWhole {
 		pool, bytes = r.e.large.brief, 2<<bits.Len64(uint64(first.bytes))
 	}
 	key := struct {
