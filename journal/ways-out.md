@@ -49,7 +49,7 @@ Rules took the second argument of `info` for a selector of all metrics, and did 
 
 Stored rules are parsed with all functions, so that gateways agree on their order whatever their flags are.
 
-## An independent check
+## An independent check of the first build
 
 A tester who wrote none of this ran each of these once on the real programs, and found no fault.
 
@@ -59,3 +59,58 @@ A tester who wrote none of this ran each of these once on the real programs, and
 | Streams of 20,000 long series, stalled during a timeout, a cancellation, a move, a restart of all nodes and SIGTERM. | Each was whole or visibly broken. |
 | 60 such stalled clients. | 42 whole and 18 broken. The gateway peaked at 74 MiB, and another tenant's federation took 0.8 s in place of 0.01. |
 | 27 experimental queries beside a real Prometheus, with late samples. | 432 answers equal, 249 of them from summaries. |
+
+## Bringing it onto 0.5.0
+
+All of the above was written before 0.5.0 and set aside. It merged with one conflict, and these were wrong with none:
+
+| what | how it is now |
+|---|---|
+| A long series' floats were loaded with no charge. | A worker pays for the longest series that it has loaded, since it keeps that buffer. A refusal only makes the series a pivot. |
+| A page's size came from the gateway's memory alone, so a small node failed the read. | A node cuts the size to a sixteenth of its own. |
+| Retention was read before the quotas were known. | Each page waits for them, and checks them again afterwards. |
+| Federation took the gateway's clock. | It takes the agreed one, and is refused when an instant query would be. |
+| `SAMPLES` turned -0 into 0, as the generated code leaves out a zero. | Floats are encoded by hand. |
+| Rules had gained four more walks over selectors, which took `info`'s matchers for a read. | All use one walk, `eachRead`. |
+| A gateway of 0.5.0 cannot parse a stored rule with an experimental function. | Such a rule needs level 3. |
+
+`vmctl remote-read` took 11,950,000 samples of 50,000 series out in 7.7 s as chunks and 10.2 s as samples. Both times a checksum over labels, times and values equalled that of a VictoriaMetrics which
+had been sent the same writes. A reply of 16 MB had the same bytes before, during and after its metric's move from 8 shards to 128.
+
+### Speed
+
+Three nodes, a gateway and 1,024 shards, beside Prometheus and VictoriaMetrics. All, with the client, shared four cores of a machine with a load average of 70 to 120, and requests took turns among them.
+The data is 50,000 counters with an hour of samples. Each figure is the range of three runs' medians, in milliseconds. VictoriaMetrics has no remote read: chunks stand beside its native export, and samples beside its JSON.
+
+| series | form | Tidemark | Prometheus | VictoriaMetrics |
+|---|---|---|---|---|
+| 1 | chunks | 1.7–2.1 | 0.9–1.1 | 0.7–0.9 |
+| 100 of one metric | chunks | 2.7–2.9 | 3.2–3.5 | 1.3–1.4 |
+| 200 by a pattern of names | chunks | 6.5 | 5.7–6.1 | 1.8–1.9 |
+| 200 by a pattern of names | samples | 15 | 10 | 5.0–6.1 |
+| 200 of one instance | federation | 5.6–6.2 | 2.0–2.2 | 2.1–2.3 |
+| 3,000 | chunks | 23–24 | 57–60 | 12 |
+| 50,000 | chunks | 315–388 | 961–1,064 | 158–180 |
+| 50,000 | samples | 1,203–1,413 | 2,500–2,953 | 666–840 |
+| 50,000 | federation | 91–94 | 258–273 | 144–165 |
+
+- **An XOR encoder of our own** has the bytes of Prometheus', and fills a word at a time. The largest read of chunks went from 487, 391 and 419 ms to 341, 300 and 306. Encoding samples by hand gained about 5%.
+- **Wrong guess: a first round of a whole page saves more than it wastes.** The 200 series as samples fell from 15 ms to 9.5, but the large federation rose from 93 to 121, since it then throws a whole page away.
+  It is the commit "engine: ask for a whole page in a stream's first round", which the next one removes.
+- **What is left** of the gap is about 4 ms for a selector that names no metric. It opens all 1,024 shards, and about half of the nodes' time for that is spent outside the selection, much of it on leases and peers.
+  Hints would skip shards for a pattern of names, but not for `{instance="…"}`, which is the worse case.
+
+## Bodies of zstd and gzip
+
+A body over the limits is stored in pieces, by a reader of snappy that needs no window of its own. Doing that for zstd needs a window of up to the body's size, and a bound on work: 32 MiB of snappy
+is at most 700 MiB, and of zstd a terabyte. So such a body gets 415 with `Accept-Encoding: snappy`, as every body of zstd did before, and vmagent sends it again in snappy.
+
+Others are decoded whole into memory that was reserved first. A stream decoder would keep a window that no request counts. One that states no length is tried with twice the room until it fits.
+The library's limit on a buffer reports some overflows as corruption, which only a frame with no stated length showed. A real vmagent sent zstd and got only 2xx, with and without `-remoteWrite.forceVMProto`.
+
+`/prometheus/` has the reads and the rules' configuration, and no route that writes or deletes samples. Stripping the prefix from every path would be shorter, but a proxy in front of Mimir often opens all of that prefix to readers.
+
+## Remote write 2.0's rules
+
+A series that is empty, has bad metadata or breaks its `mode` gets 400, as the specification asks, and all samples are stored. The first build passed 203 of the 204 receiver cases of prometheus/compliance
+at 1f3b478 that way, from 179. The last wants a sample out of order rejected. The suite was not run again.

@@ -179,6 +179,7 @@ func federatePath(selectors ...string) string {
 }
 
 func TestARealPrometheusFederatesTidemark(t *testing.T) {
+	suite.Large(t)
 	rig.Parallel(t)
 	direct, ours := rig.Prometheus(t, ""), rig.Start(t, rig.Options{Flags: smallGateway}).Client
 	scraperOf := func(source rig.Client, protocol string) rig.Client {

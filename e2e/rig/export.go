@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 
-	"harborline.example/tidemark/internal/bench/oracle"
+	"harborline.example/tidemark/internal/read/oracle"
 )
 
 // Export reads a metric's floats by remote read for a span up to end, for VerifyExport. Like Ask, it fails no test.

@@ -22,12 +22,10 @@ func (r *Rule) InHindsight() *Rule {
 		return r
 	}
 	index := NewIndex([]*Group{later})
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		s, ok := node.(*parser.VectorSelector)
-		if ok && s.OriginalOffset == 0 && index.writes(s.LabelMatchers) {
+	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) {
+		if s.OriginalOffset == 0 && index.writes(s.LabelMatchers) {
 			endEarly(s, path, time.Millisecond)
 		}
-		return nil
 	})
 	changed := *r
 	changed.Query = expr.String()
@@ -52,15 +50,13 @@ func (x Index) TrailingInputs(r *Rule, isSent func(Selector) bool) *Rule {
 		_, ok := node.(*parser.SubqueryExpr)
 		return ok
 	}
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		s, ok := node.(*parser.VectorSelector)
-		if !ok || s.Timestamp != nil || s.OriginalOffsetExpr != nil || slices.ContainsFunc(path, isSubquery) {
-			return nil
+	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) {
+		if s.Timestamp != nil || s.OriginalOffsetExpr != nil || slices.ContainsFunc(path, isSubquery) {
+			return
 		}
 		if trail := x.trailOf(r, s.LabelMatchers); trail > max(s.OriginalOffset, 0) && !isSent(Selector{Matchers: s.LabelMatchers}) {
 			endEarly(s, path, trail-s.OriginalOffset)
 		}
-		return nil
 	})
 	changed := *r
 	changed.Query = expr.String()

@@ -129,6 +129,13 @@ func TestInfoReadsOnlyItsInfoMetricsAndKeepsItsMatchers(t *testing.T) {
 	}
 }
 
+func TestInfoReadsAtItsOperandsOffset(t *testing.T) {
+	windows := (&Rule{Query: `info(f offset 1m, {version="7"})`}).Windows()
+	require.Len(t, windows, 2)
+	require.Equal(t, `[__name__="target_info"]`, fmt.Sprint(windows[0].Matchers))
+	require.Equal(t, []int64{windows[1].Start, -60_000}, []int64{windows[0].Start, windows[0].End})
+}
+
 func textsOf(selectors []Selector) (texts []string) {
 	for _, s := range selectors {
 		texts = append(texts, s.String())

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -60,6 +61,7 @@ func changingTargets(rng *rand.Rand) (all []promql.Series) {
 }
 
 func TestExperimentalFunctionsOnEveryPath(t *testing.T) {
+	suite.Large(t)
 	for name, f := range parser.Functions {
 		if f.Experimental {
 			require.Contains(t, strings.Join(experimentalQueries, " "), name+"(")

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func randomSeries(rng *rand.Rand, n int) (all []labels.Labels) {
@@ -33,7 +35,7 @@ func randomSeries(rng *rand.Rand, n int) (all []labels.Labels) {
 func TestEachSeriesIsInOneSpanAndSatisfiesItsMatchers(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	var outside, excluded int
-	for round := range 300 {
+	for round := range suite.Size(40, 300) {
 		form, all := []Form{Chunks, Latest}[round%2], randomSeries(rng, 400)
 		var pivots []Pivot
 		for _, lset := range all[:10+rng.IntN(90)] {
