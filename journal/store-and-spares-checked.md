@@ -19,6 +19,9 @@ All runs had real processes, on four cores of a crowded machine.
 | All gateways follow any `--replica-label` | The flag came and went on two gateways, with one of them or the controller down, under a pair's writes | No sample was lost or stored twice. A backup restored alike with and without the flag |
 | An undated query is right or refused | Two of three nodes' clocks an hour ahead, and then behind | Each query and federation was right or got 503. Dated queries and writes went on |
 
+After the fix below, both recorders rolled once more with another seed: 75 and 76 faults, 12,127 and 9,065 answers, and no violation. In that run, faults came so close together that one recording rule
+waited for its senders for the last three minutes. The run ended 17 s after the last fault, so it does not show that rule catching up.
+
 ## A paused primary could replace a head
 
 Reading found this, since the simulation damages copies but never removes one. A former primary pauses in a save, its successor writes the next manifest, and that manifest's first copy goes missing.
