@@ -163,13 +163,15 @@ func (r *results) revise(lset labels.Labels, wanted, stored *series) []Stream {
 	return slices.Collect(maps.Values(byRevision))
 }
 
-// leavesOpen reports whether a series of the last result has nothing stored at the next time. Live evaluation did not know
-// that series, so it writes no stale marker for it.
-func (r *results) leavesOpen(stored seriesByHash) bool {
+// endsOfAdded returns a stale marker at the next time for each series of the last result that has nothing stored there.
+// Live evaluation did not know that series, so it writes none.
+func (r *results) endsOfAdded(stored seriesByHash) (ends []Stream) {
+	next := r.span.At(r.span.N)
 	for hash, s := range r.series {
-		if _, goesOn := stored[hash].at(r.span.At(r.span.N)); s.hasValueAt(r.span.Last()) && !goesOn {
-			return true
+		if _, goesOn := stored[hash].at(next); s.hasValueAt(r.span.Last()) && !goesOn {
+			marker := promql.Series{Metric: s.labels, Floats: []promql.FPoint{{T: next, F: staleMarker().f}}}
+			ends = append(ends, Stream{Series: marker, Revision: 1})
 		}
 	}
-	return false
+	return ends
 }

@@ -25,8 +25,10 @@ type Pass struct {
 	Evaluator eval.Evaluator
 	Unit      *Unit
 	Times     Stretch // whose results must all be stored
-	MaxSteps  int
-	Cursor    []byte // the State's
+	// Stored is the time up to which the unit has stored its results, or 0 if another text has taken over after Times.
+	Stored   int64
+	MaxSteps int
+	Cursor   []byte // the State's
 
 	// Latest is the unit's last stored result. Only the series' hashes count.
 	Latest eval.Recording
@@ -74,9 +76,12 @@ func (p Pass) Run(ctx context.Context) (Outcome, error) {
 		return Outcome{}, err
 	}
 	done := Outcome{Until: min(results.span.At(results.span.N)-1, p.Times.To), Steps: results.span.N}
-	if results.leavesOpen(stored) {
+	if ends := results.endsOfAdded(stored); len(ends) > 0 {
 		next := results.span.At(results.span.N)
 		done.Also = Stretch{next, next}
+		if p.Times.To < next && next <= p.Stored { // Or `topk(1, load)` would show two series there until the next pass.
+			revisions = append(revisions, ends...)
+		}
 	}
 	if len(revisions) == 0 {
 		return done, nil

@@ -54,6 +54,9 @@ func (s State) timesOf(era int) Stretch {
 	return Stretch{s.Eras[era].From, s.Eras[era+1].From - 1}
 }
 
+// InLatestEra reports whether the unit still has the text that evaluated some times, which Next has given.
+func (s State) InLatestEra(times Stretch) bool { return s.Eras[len(s.Eras)-1].From <= times.From }
+
 // Bar keeps some times from being repaired.
 func (s State) Bar(times Stretch) State {
 	if times.IsEmpty() {

@@ -270,3 +270,17 @@ func TestEachTimeIsRepairedByTheTextThatRecordedIt(t *testing.T) {
 		require.True(t, g.isLive("min_over_time(same[1h]) == 1 and count_over_time(same[1h]) == count_over_time(n[1h])"))
 	})
 }
+
+func TestASeriesThatARepairAddsEndsInTheSameWrite(t *testing.T) {
+	scenario(t, `{record: n, expr: "topk(1, last_over_time(load[10s]))"}`, func(t *testing.T, g *gateway) {
+		g.sendLoad("steady", 1, -time.Minute, time.Hour)
+		rule, _ := g.rule("n")
+		time.Sleep(time.Until(time.UnixMilli(rule.Group.Grid.After(rule.Group.Since))) + 61*time.Second)
+		g.sendLoad("late", 2, -3*time.Second, -2*time.Second)
+		for range 2000 {
+			time.Sleep(10 * time.Millisecond)
+			require.True(t, g.isLive("count(n) == 1"))
+		}
+		require.Len(t, g.samples(`n{pod="late"}`), 1)
+	})
+}

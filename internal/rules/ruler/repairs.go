@@ -194,6 +194,9 @@ func (r *round) newPass(current, u *repair.Unit, times repair.Stretch, w *watchi
 	}
 	p := &repairPass{id: current.Rules[0].ID}
 	p.Pass = repair.Pass{Cluster: r.cfg.Repairs, Evaluator: r.cfg.Evaluator, Unit: u, Times: times, Tenant: r.index()}
+	if r.next.Rules[p.id].Repair.InLatestEra(times) {
+		p.Stored = stored
+	}
 	p.Cursor = r.next.Rules[p.id].Repair.Cursor
 	p.Latest.Series = eval.SeriesSet{}
 	series := 0
