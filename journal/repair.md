@@ -55,6 +55,8 @@ Twins are repaired together, since neither can tell its series from the other's.
 ## What the tests found
 
 - The edits' simulation found two seeds of 120 in which a repair added a sample. The interval had gone from 15 s to 10 s and back between two evaluations, and the repair took the time in between for its own. Such times are now barred.
+- The oracle failed in 1 of 19 runs of one seed. An owner had evaluated, was paused, and then read its successor's newer revision and wrote its older result above that. By then it owned the group again. A pass now reads before it evaluates, so the older result conflicts, and it stops if another owner has saved the state. That seed then passed 60 runs, and 300 seeds passed.
+- A series that a pass added at its last time got its stale marker only from the next pass, so `topk(1, load)` had two series for a moment. The marker now goes in the same write.
 - The first form of the oracle checked six minutes after the last fault, and failed in 2 seeds of 100. Neither was a repair: outages in a row made one wait of over ten minutes for senders that had ended. It now waits until the rules have caught up.
 
 ## Deleting the guesses

@@ -34,7 +34,7 @@ type Pass struct {
 	Latest eval.Recording
 	Tenant ruleset.Index
 	Afford func(bytes int64) error // as in eval.Task
-	// Owns reports whether this gateway still has the group.
+	// Owns reports whether this gateway has had the group ever since the pass was planned.
 	Owns func() bool
 }
 
@@ -63,11 +63,13 @@ func (p Pass) Run(ctx context.Context) (Outcome, error) {
 	if span.N == 0 {
 		return Outcome{Until: p.Times.To}, nil
 	}
-	results, err := p.evaluate(ctx, span)
+	// The revisions are numbered before the rule is evaluated. So if this gateway is paused, and another stores a newer result,
+	// the older one conflicts with that instead of replacing it.
+	stored, err := p.read(ctx, p.Unit.output(), Stretch{span.At(-1), span.At(span.N)})
 	if err != nil {
 		return Outcome{}, err
 	}
-	stored, err := p.read(ctx, p.Unit.output(), Stretch{span.At(-1), results.span.At(results.span.N)})
+	results, err := p.evaluate(ctx, span)
 	if err != nil {
 		return Outcome{}, err
 	}

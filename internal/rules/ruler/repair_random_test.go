@@ -73,7 +73,7 @@ func (w *world) lagBehind(r *rand.Rand, pod int, length time.Duration) {
 
 func TestRecordedSamplesEndAsTheQueryGivesThem(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, suite.Size([]uint64{1, 2}, []uint64{1, 2, 3, 4, 24, 89}), func(t *testing.T, r *rand.Rand) {
+	forSeeds(t, suite.Size([]uint64{1, 2}, []uint64{1, 2, 3, 4, 24, 57, 89}), func(t *testing.T, r *rand.Rand) {
 		const length = 8 * time.Minute
 		ids := []string{"a", "b", "c"}[:1+r.IntN(3)]
 		w := newWorld(t, ids...)

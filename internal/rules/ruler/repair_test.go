@@ -284,3 +284,22 @@ func TestASeriesThatARepairAddsEndsInTheSameWrite(t *testing.T) {
 		require.Len(t, g.samples(`n{pod="late"}`), 1)
 	})
 }
+
+func TestAnOwnerThatIsPausedInAPassUndoesNoLaterRepair(t *testing.T) {
+	scenario(t, `{record: n, expr: count(load)}`, func(t *testing.T, g *gateway) {
+		g.start("b", 0, nil)
+		g.sendLoad("a", 1, -time.Minute, time.Hour)
+		time.Sleep(time.Minute)
+		owner := g.owner()
+		g.locked(func() {
+			g.afterRepairQuery = func() {
+				g.sendLoad("c", 1, -2*time.Minute, time.Hour)
+				owner.pause(40 * time.Second)
+			}
+		})
+		g.sendLoad("b", 1, -2*time.Minute, time.Hour)
+		time.Sleep(2 * time.Minute)
+		require.Same(t, owner, g.owner())
+		require.True(t, g.isLive("min_over_time(n[1h]) == 3"))
+	})
+}

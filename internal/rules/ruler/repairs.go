@@ -220,6 +220,14 @@ func (w *worker) startRepairs(ctx context.Context, g *ruleset.Group, passes []*r
 	ctx, cancel := context.WithCancel(ctx)
 	job := &repairJob{passes: passes, cancel: cancel, done: make(chan struct{})}
 	w.repairs.job = job
+	base := w.base
+	owns := func() bool {
+		if !w.awaitOwnership(ctx, g) {
+			return false
+		}
+		saved := w.savedState(w.key) // The group may have gone to another gateway and come back.
+		return saved.version == base || saved.Writer == w.id
+	}
 	go func() {
 		defer pulse.Wake(w.wake)
 		defer close(job.done)
@@ -229,7 +237,8 @@ func (w *worker) startRepairs(ctx context.Context, g *ruleset.Group, passes []*r
 			if w.repairing.Acquire(ctx, 1) != nil {
 				return
 			}
-			w.makePass(ctx, g, p)
+			p.Owns = owns
+			w.makePass(ctx, p)
 			w.repairing.Release(1)
 			if time.Since(began) > jobTime {
 				return
@@ -238,7 +247,7 @@ func (w *worker) startRepairs(ctx context.Context, g *ruleset.Group, passes []*r
 	}()
 }
 
-func (r *Ruler) makePass(ctx context.Context, g *ruleset.Group, p *repairPass) {
+func (r *Ruler) makePass(ctx context.Context, p *repairPass) {
 	var charged int64
 	defer func() { r.results.release(charged) }()
 	p.Afford = func(bytes int64) error {
@@ -248,7 +257,6 @@ func (r *Ruler) makePass(ctx context.Context, g *ruleset.Group, p *repairPass) {
 		charged += bytes
 		return nil
 	}
-	p.Owns = func() bool { return r.awaitOwnership(ctx, g) }
 	panicked := r.contain(func() { p.outcome, p.err = p.Run(ctx) })
 	p.err = cmp.Or(panicked, p.err)
 	p.isMade = true

@@ -23,6 +23,8 @@ type changeLog struct {
 	looked    int // the latest cursor
 	// beforeRevising runs once, between a pass's last look and its write.
 	beforeRevising func()
+	// afterRepairQuery runs once, when a pass's query has its answer.
+	afterRepairQuery func()
 }
 
 type seriesChange struct {

@@ -330,6 +330,13 @@ func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value,
 			return ctx.Err()
 		}
 		result, err = g.evaluateVisible(q, grid)
+		var after func()
+		if q.Background {
+			g.locked(func() { after, g.afterRepairQuery = g.afterRepairQuery, nil })
+		}
+		if after != nil {
+			after()
+		}
 		return err
 	})
 	return result, err
