@@ -253,6 +253,11 @@ func TestThePageShowsASpikeOfOneSample(t *testing.T) {
 	require.Equal(t, "1500\n1500\n1500", b.text(".listing .number"))
 	b.press(".spikes button")
 	requireBoth()
+
+	graph(`1 / ({"quay.load"} - 1900)`, 6*3600)
+	b.await(".spikes", "Look for spikes")
+	b.press(".spikes button")
+	b.await(".spikes", "Some samples are infinite")
 }
 
 func TestThePageBrowsesNamesAndKeepsThemAsText(t *testing.T) {

@@ -6,7 +6,7 @@ import { equal, selectorOf } from "./promql.js";
 
 /** @import {Scope} from "./lookup.js" */
 
-const metricsAsked = 10_000, metricsShown = 300, valuesAsked = 1000, valuesShown = 30, labelsShown = 100, typingMs = 150;
+const metricsAsked = 10_000, metricsShown = 2000, valuesAsked = 1000, valuesShown = 30, labelsShown = 100, typingMs = 150;
 const toggle = byId("browse", HTMLButtonElement), panel = byId("names", HTMLElement);
 const metricFilter = byId("metric-filter", HTMLInputElement), valueFilter = byId("value-filter", HTMLInputElement);
 

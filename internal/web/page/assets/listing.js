@@ -1,7 +1,8 @@
 // A table of series that the reader filters and sorts.
 import { button, el, focusOn, sortHeading, table } from "./dom.js";
 
-const rowsAtOnce = 100;
+// Few rows come first, since the graph is not drawn until they are laid out.
+const firstRows = 20, moreRows = 500;
 
 /** @typedef {{filter: string, sort: string, rising: boolean, picked: Set<string>}} View the reader's choices, which outlast a zoom */
 
@@ -28,7 +29,7 @@ const compare = (a, b, rising) => Number(Number.isNaN(a)) - Number(Number.isNaN(
  */
 export function listing(rows, columns, view, note, filtered) {
   const filter = el("input", ""), count = el("small", "count"), body = el("div", "scroll");
-  let shown = rowsAtOnce;
+  let shown = firstRows;
 
   /** @param {string} title */
   const heading = (title) => sortHeading(title, title, view.sort === title, view.rising, () => {
@@ -42,7 +43,7 @@ export function listing(rows, columns, view, note, filtered) {
     if (sortBy) found.sort((a, b) => compare(sortBy(a), sortBy(b), view.rising));
     count.textContent = found.length < rows.length ? `${found.length} of ${rows.length} series` : `${rows.length} series`;
     const more = button(`List more (${shown} of ${found.length})`, "list more", () => {
-      shown += 5 * rowsAtOnce;
+      shown += moreRows;
       refresh();
     });
     const focused = body.querySelector(":focus")?.getAttribute("data-key");

@@ -62,9 +62,11 @@ async function search(graph, window, signal) {
   for (const line of lines) addSpikes(line, lows.get(keyOf(line)) ?? [], highs.get(keyOf(line)) ?? []);
   const unseen = lines.filter((line) => !highs.has(keyOf(line))).length;
   const rest = unseen > 0 ? ` For ${unseen} of the series that is not known.` : "";
-  if (lines.every((line) => line.spikes.size === 0)) return unseen === lines.length ? "" : `No spike lies between the steps.${rest}`;
+  const isInfinite = [...lows.values(), ...highs.values()].some((values) => values.includes(Infinity) || values.includes(-Infinity));
+  const infinite = isInfinite ? " Some samples are infinite, and have no stroke." : "";
+  if (lines.every((line) => line.spikes.size === 0)) return unseen === lines.length ? "" : `${infinite || "No spike lies between the steps."}${rest}`;
   graph.refresh();
-  return `Upright strokes reach the extremes between steps.${rest}`;
+  return `Upright strokes reach the extremes between steps.${infinite}${rest}`;
 }
 
 /**
