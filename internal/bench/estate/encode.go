@@ -2,6 +2,7 @@ package estate
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"harborline.example/tidemark/internal/bench/remote"
@@ -10,8 +11,7 @@ import (
 // encoder builds one request of remote write 1.0 at a time, reusing its buffers.
 type encoder struct {
 	samples int
-	body    []byte
-	remote.Compressor
+	body    remote.Blocks
 
 	runs    []run
 	scrapes []scrape
@@ -25,9 +25,8 @@ func (e *Estate) encode(fill func(*encoder)) (body []byte, samples int) {
 	enc := e.encoders.Get().(*encoder)
 	defer e.encoders.Put(enc)
 	enc.samples = 0
-	enc.body = enc.body[:0]
 	fill(enc)
-	return enc.Compress(enc.body), enc.samples
+	return enc.body.Finish(), enc.samples
 }
 
 // add appends scrapes [from, to) of the series first, first+stride and so on, up to end.
@@ -51,21 +50,21 @@ func (enc *encoder) add(e *Estate, s *source, from, to int64, first, stride, end
 }
 
 func (enc *encoder) addSeries(r *run, f *family, v *variant) {
-	b := append(enc.body, remote.TagSeries, 0, 0) // nearly every series' length takes two bytes
+	for missing := v.uses &^ enc.known; missing != 0; missing &= missing - 1 {
+		l := r.job.variables[bits.TrailingZeros64(missing)]
+		enc.value = r.appendValue(enc.value[:0], l)
+		enc.variables[l.variable] = remote.AppendLabel(enc.variables[l.variable][:0], l.name, enc.value)
+	}
+	enc.known |= v.uses
+	b := append(enc.body.Plain, remote.TagSeries, 0, 0) // nearly every series' length takes two bytes
 	start := len(b)
 	b = append(b, f.encoded...)
-	for _, l := range v.parts {
-		if l.variable < 0 {
-			b = append(b, l.encoded...)
-			continue
-		}
-		if enc.known>>l.variable&1 == 0 {
-			enc.known |= 1 << l.variable
-			enc.value = r.appendValue(enc.value[:0], l)
-			enc.variables[l.variable] = remote.AppendLabel(enc.variables[l.variable][:0], l.name, enc.value)
-		}
-		b = append(b, enc.variables[l.variable]...)
+	constants := v.constants
+	for _, s := range v.steps {
+		b = append(append(b, constants[:s.bytes]...), enc.variables[s.variable]...)
+		constants = constants[s.bytes:]
 	}
+	b = append(b, constants...)
 	for i := range enc.scrapes {
 		sc := &enc.scrapes[i]
 		b = remote.AppendSample(b, sc.time, v.value(sc, f.key))
@@ -73,5 +72,6 @@ func (enc *encoder) addSeries(r *run, f *family, v *variant) {
 	enc.samples += len(enc.scrapes)
 	var space [binary.MaxVarintLen64]byte
 	length := binary.AppendUvarint(space[:0], uint64(len(b)-start))
-	enc.body = slices.Replace(b, start-2, start, length...)
+	enc.body.Plain = slices.Replace(b, start-2, start, length...)
+	enc.body.Flush()
 }

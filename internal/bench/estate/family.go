@@ -15,10 +15,19 @@ import (
 // variant is one series of a source, without its metric's name. Many metrics share a list of variants.
 type variant struct {
 	behaviour
-	// labels are sorted. parts has the same, with neighbouring constants joined.
-	labels, parts []*label
+	// constants and steps spell the labels for an encoder, which would miss the cache several times for each of labels.
+	constants string
+	steps     []step
+	// labels are sorted.
+	labels []*label
 	// uses has a bit for each variable.
 	uses uint64
+}
+
+// step stands for so many bytes of a variant's encoded constants, and then a variable.
+type step struct {
+	bytes    uint16
+	variable uint8
 }
 
 // family is a metric as one service exports it.
@@ -55,12 +64,13 @@ type builder struct {
 	// target has the labels of all series.
 	target string
 	labels map[string]*label
-	joined map[string]*label
+	// steps has few entries, so that they stay in the cache.
+	steps map[string][]step
 }
 
 func newBuilder(j *job, target string) *builder {
 	const agent = "cluster={cluster} zone={zone} "
-	return &builder{job: j, target: agent + target, labels: map[string]*label{}, joined: map[string]*label{}}
+	return &builder{job: j, target: agent + target, labels: map[string]*label{}, steps: map[string][]step{}}
 }
 
 func (b *builder) label(text string) *label {
@@ -82,29 +92,26 @@ func (b *builder) variant(labels string, how behaviour) variant {
 		byName[l.name] = l
 	}
 	v := variant{behaviour: how}
+	var constants, shape []byte
+	done := 0
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		l := byName[name]
 		v.labels = append(v.labels, l)
-		last := len(v.parts) - 1
-		switch {
-		case l.variable >= 0:
-			v.uses |= 1 << l.variable
-			v.parts = append(v.parts, l)
-		case last >= 0 && v.parts[last].variable < 0:
-			v.parts[last] = b.join(v.parts[last], l)
-		default:
-			v.parts = append(v.parts, l)
+		if l.variable < 0 {
+			constants = remote.AppendLabel(constants, l.name, []byte(l.value))
+			continue
 		}
+		v.uses |= 1 << l.variable
+		v.steps = append(v.steps, step{uint16(len(constants) - done), uint8(l.variable)})
+		shape = append(appendInt(shape, len(constants)), ' ', byte(l.variable))
+		done = len(constants)
 	}
+	if b.steps[string(shape)] == nil {
+		b.steps[string(shape)] = v.steps
+	}
+	v.steps = b.steps[string(shape)]
+	v.constants = string(constants)
 	return v
-}
-
-func (b *builder) join(first, second *label) *label {
-	both := string(first.encoded) + string(second.encoded)
-	if b.joined[both] == nil {
-		b.joined[both] = &label{variable: -1, encoded: []byte(both)}
-	}
-	return b.joined[both]
 }
 
 // variants returns a series for each set of labels.

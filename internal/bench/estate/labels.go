@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	"harborline.example/tidemark/internal/bench/remote"
 	"harborline.example/tidemark/internal/bench/world"
 )
 
@@ -43,8 +42,6 @@ func fieldNamed(name string) field {
 // label is a constant, or a variable whose value has fields.
 type label struct {
 	name, value string
-	// encoded is a constant in the form of remote write.
-	encoded []byte
 
 	// variable is the index among its job's variables, or -1.
 	variable int
@@ -60,7 +57,7 @@ type piece struct {
 }
 
 func newConstant(name, value string) *label {
-	return &label{name: name, value: value, variable: -1, encoded: remote.AppendLabel(nil, name, []byte(value))}
+	return &label{name: name, value: value, variable: -1}
 }
 
 // addVariable takes a value such as "{ip}:8080".
