@@ -48,7 +48,7 @@ func TestScaleOneIsAHundredMillionSeries(t *testing.T) {
 	e.eachExport(func(x *export, sources int) {
 		for _, f := range x.families {
 			for i := range f.variants {
-				labelCount += len(f.variants[i].labels) * sources
+				labelCount += int(f.variants[i].count) * sources
 			}
 		}
 	})

@@ -15,19 +15,12 @@ import (
 // variant is one series of a source, without its metric's name. Many metrics share a list of variants.
 type variant struct {
 	behaviour
-	// constants and steps spell the labels for an encoder, which would miss the cache several times for each of labels.
-	constants string
-	steps     []step
-	// labels are sorted.
-	labels []*label
+	// labels has the numbers of count labels, sorted by name. A slice would cost the encoder another cache miss.
+	labels        [19]uint16
+	count         uint8
+	constantBytes uint16
 	// uses has a bit for each variable.
 	uses uint64
-}
-
-// step stands for so many bytes of a variant's encoded constants, and then a variable.
-type step struct {
-	bytes    uint16
-	variable uint8
 }
 
 // family is a metric as one service exports it.
@@ -64,23 +57,17 @@ type builder struct {
 	// target has the labels of all series.
 	target string
 	labels map[string]*label
-	// steps has few entries, so that they stay in the cache.
-	steps map[string][]step
 }
 
 func newBuilder(j *job, target string) *builder {
 	const agent = "cluster={cluster} zone={zone} "
-	return &builder{job: j, target: agent + target, labels: map[string]*label{}, steps: map[string][]step{}}
+	return &builder{job: j, target: agent + target, labels: map[string]*label{}}
 }
 
 func (b *builder) label(text string) *label {
 	if b.labels[text] == nil {
 		name, value, _ := strings.Cut(text, "=")
-		if strings.Contains(value, "{") {
-			b.labels[text] = b.job.addVariable(name, value)
-		} else {
-			b.labels[text] = newConstant(name, value)
-		}
+		b.labels[text] = b.job.addLabel(name, value)
 	}
 	return b.labels[text]
 }
@@ -92,25 +79,15 @@ func (b *builder) variant(labels string, how behaviour) variant {
 		byName[l.name] = l
 	}
 	v := variant{behaviour: how}
-	var constants, shape []byte
-	done := 0
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		l := byName[name]
-		v.labels = append(v.labels, l)
-		if l.variable < 0 {
-			constants = remote.AppendLabel(constants, l.name, []byte(l.value))
-			continue
+		v.labels[v.count] = l.number
+		v.count++
+		v.constantBytes += uint16(len(l.encoded))
+		if l.variable >= 0 {
+			v.uses |= 1 << l.variable
 		}
-		v.uses |= 1 << l.variable
-		v.steps = append(v.steps, step{uint16(len(constants) - done), uint8(l.variable)})
-		shape = append(appendInt(shape, len(constants)), ' ', byte(l.variable))
-		done = len(constants)
 	}
-	if b.steps[string(shape)] == nil {
-		b.steps[string(shape)] = v.steps
-	}
-	v.steps = b.steps[string(shape)]
-	v.constants = string(constants)
 	return v
 }
 

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"harborline.example/tidemark/internal/bench/remote"
 	"harborline.example/tidemark/internal/bench/world"
 )
 
@@ -42,6 +43,10 @@ func fieldNamed(name string) field {
 // label is a constant, or a variable whose value has fields.
 type label struct {
 	name, value string
+	// number is the index among its job's labels.
+	number uint16
+	// encoded is a constant in the form of remote write.
+	encoded []byte
 
 	// variable is the index among its job's variables, or -1.
 	variable int
@@ -56,13 +61,19 @@ type piece struct {
 	field field
 }
 
-func newConstant(name, value string) *label {
-	return &label{name: name, value: value, variable: -1}
-}
+// maxVariables is the most that a job can have, since sets of them are the bits of a word.
+const maxVariables = 64
 
-// addVariable takes a value such as "{ip}:8080".
-func (j *job) addVariable(name, value string) *label {
-	l := &label{name: name, value: value, variable: len(j.variables), ofService: true}
+// addLabel takes a value such as "app" or "{ip}:8080".
+func (j *job) addLabel(name, value string) *label {
+	l := &label{name: name, value: value, number: uint16(len(j.labels)), variable: -1}
+	j.labels = append(j.labels, l)
+	if !strings.Contains(value, "{") {
+		l.encoded = remote.AppendLabel(nil, name, []byte(value))
+		return l
+	}
+	l.variable = len(j.variables)
+	l.ofService = true
 	for rest := value; rest != ""; {
 		var p piece
 		var found bool

@@ -21,9 +21,10 @@ type Series struct {
 
 // Labels returns all its labels.
 func (s *Series) Labels() labels.Labels {
-	b := labels.NewScratchBuilder(1 + len(s.variant.labels))
+	b := labels.NewScratchBuilder(1 + int(s.variant.count))
 	b.Add(model.MetricNameLabel, s.family.name)
-	for _, l := range s.variant.labels {
+	for _, number := range s.variant.labels[:s.variant.count] {
+		l := s.run.job.labels[number]
 		if l.variable < 0 {
 			b.Add(l.name, l.value)
 		} else {
@@ -93,7 +94,7 @@ func (sel *selection) service(j *job, svc Service) bool {
 				continue
 			}
 			if candidates == nil {
-				candidates = sel.candidates(x)
+				candidates = sel.candidates(j, x)
 			}
 			for _, c := range candidates {
 				if c.variant.uses&failed == 0 && !sel.yield(Series{r.from, r.to, s.queueOf(c.index), r, c.family, c.variant}) {
@@ -128,13 +129,13 @@ func (sel *selection) hasName(f *family) bool {
 }
 
 // candidates never returns nil.
-func (sel *selection) candidates(x *export) []candidate {
+func (sel *selection) candidates(j *job, x *export) []candidate {
 	found := []candidate{}
 	base := 0
 	for _, f := range x.families {
 		if sel.hasName(f) {
 			for i := range f.variants {
-				if sel.hasConstants(&f.variants[i]) {
+				if sel.hasConstants(j, &f.variants[i]) {
 					found = append(found, candidate{f, &f.variants[i], base + i})
 				}
 			}
@@ -145,15 +146,15 @@ func (sel *selection) candidates(x *export) []candidate {
 }
 
 // hasConstants applies the matchers on labels that are constant or absent.
-func (sel *selection) hasConstants(v *variant) bool {
+func (sel *selection) hasConstants(j *job, v *variant) bool {
 	for _, m := range sel.matchers {
-		value := ""
-		i := slices.IndexFunc(v.labels, func(l *label) bool { return l.name == m.Name })
-		if i >= 0 {
-			value = v.labels[i].value
+		l := &label{variable: -1}
+		for _, number := range v.labels[:v.count] {
+			if j.labels[number].name == m.Name {
+				l = j.labels[number]
+			}
 		}
-		isConstant := m.Name != model.MetricNameLabel && (i < 0 || v.labels[i].variable < 0)
-		if isConstant && !m.Matches(value) {
+		if m.Name != model.MetricNameLabel && l.variable < 0 && !m.Matches(l.value) {
 			return false
 		}
 	}

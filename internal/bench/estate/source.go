@@ -32,8 +32,8 @@ type job struct {
 	span int
 	// interval is the shortest of any service.
 	interval int64
-	// variables are the labels whose values depend on the source.
-	variables []*label
+	// variables are those of the labels whose values depend on the source.
+	labels, variables []*label
 }
 
 // owners returns how many services have sources in a job. All nodes count as the first service's.

@@ -3,6 +3,7 @@ package feed
 import (
 	"encoding/binary"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
@@ -68,7 +69,7 @@ type encoder struct {
 	symbols map[string]uint64
 	table   []byte // the symbols, encoded
 	scrapes []world.Scrape
-	remote.Compressor
+	packed  []byte
 }
 
 func (e *encoder) reset() {
@@ -188,12 +189,13 @@ func (e *encoder) appendHistograms(b []byte, t *world.Template, scrapes []world.
 	return b
 }
 
-// finish returns the compressed request.
+// finish returns the compressed request. The caller owns it, since an HTTP transport may read it after a failed call.
 func (e *encoder) finish() []byte {
 	plain := e.body
 	if e.v2 {
 		e.table = append(e.table, e.body...)
 		plain = e.table
 	}
-	return e.Compress(plain)
+	e.packed = s2.EncodeSnappy(e.packed[:cap(e.packed)], plain)
+	return append([]byte(nil), e.packed...)
 }

@@ -4,9 +4,7 @@ package remote
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
-	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -50,47 +48,8 @@ func AppendSample(b []byte, t int64, v float64) []byte {
 	return protowire.AppendVarint(append(b, tagTimestamp), uint64(t))
 }
 
-// Compressor reuses its buffer. The zero value is ready.
-type Compressor struct{ packed []byte }
+// SampleValueAt is where a sample's value starts.
+const SampleValueAt = 3
 
-// Compress returns the body of a request. The caller owns it, since an HTTP transport may read it after a failed call.
-func (c *Compressor) Compress(plain []byte) []byte {
-	c.packed = s2.EncodeSnappy(c.packed[:cap(c.packed)], plain)
-	return append([]byte(nil), c.packed...)
-}
-
-// blockSize is that of Snappy's reference encoder, which compresses each block by itself.
-const blockSize = 64 << 10
-
-// Blocks compresses a request as it is written, so that its plain form never leaves the cache. The zero value is empty.
-type Blocks struct {
-	// Plain is what has been written and not yet compressed. Append to it, and then call Flush.
-	Plain []byte
-
-	size          int
-	packed, block []byte
-}
-
-// Flush compresses a block, if one is full.
-func (b *Blocks) Flush() {
-	for len(b.Plain) >= blockSize {
-		b.compress(blockSize)
-	}
-}
-
-func (b *Blocks) compress(n int) {
-	b.block = s2.EncodeSnappy(b.block[:cap(b.block)], b.Plain[:n])
-	b.packed = append(b.packed, b.block[protowire.SizeVarint(uint64(n)):]...)
-	b.size += n
-	b.Plain = append(b.Plain[:0], b.Plain[n:]...)
-}
-
-// Finish returns the body, which the caller owns, and empties b.
-func (b *Blocks) Finish() []byte {
-	b.compress(len(b.Plain))
-	var space [binary.MaxVarintLen64]byte
-	body := slices.Concat(binary.AppendUvarint(space[:0], uint64(b.size)), b.packed)
-	b.size = 0
-	b.packed = b.packed[:0]
-	return body
-}
+// SampleSize returns the number of bytes that AppendSample appends.
+func SampleSize(t int64) int { return SampleValueAt + 9 + protowire.SizeVarint(uint64(t)) }
