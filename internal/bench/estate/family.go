@@ -16,9 +16,8 @@ import (
 type variant struct {
 	behaviour
 	// labels has the numbers of count labels, sorted by name. A slice would cost the encoder another cache miss.
-	labels        [19]uint16
-	count         uint8
-	constantBytes uint16
+	labels [19]uint16
+	count  uint8
 	// uses has a bit for each variable.
 	uses uint64
 }
@@ -83,7 +82,6 @@ func (b *builder) variant(labels string, how behaviour) variant {
 		l := byName[name]
 		v.labels[v.count] = l.number
 		v.count++
-		v.constantBytes += uint16(len(l.encoded))
 		if l.variable >= 0 {
 			v.uses |= 1 << l.variable
 		}

@@ -45,8 +45,6 @@ type label struct {
 	name, value string
 	// number is the index among its job's labels.
 	number uint16
-	// encoded is a constant in the form of remote write.
-	encoded []byte
 
 	// variable is the index among its job's variables, or -1.
 	variable int
@@ -61,15 +59,13 @@ type piece struct {
 	field field
 }
 
-// maxVariables is the most that a job can have, since sets of them are the bits of a word.
-const maxVariables = 64
-
 // addLabel takes a value such as "app" or "{ip}:8080".
 func (j *job) addLabel(name, value string) *label {
 	l := &label{name: name, value: value, number: uint16(len(j.labels)), variable: -1}
 	j.labels = append(j.labels, l)
+	j.constants = append(j.constants, nil)
 	if !strings.Contains(value, "{") {
-		l.encoded = remote.AppendLabel(nil, name, []byte(value))
+		j.constants[l.number] = remote.AppendLabel(nil, name, []byte(value))
 		return l
 	}
 	l.variable = len(j.variables)

@@ -34,6 +34,8 @@ type job struct {
 	interval int64
 	// variables are those of the labels whose values depend on the source.
 	labels, variables []*label
+	// constants has the encoded form of each label that is not a variable.
+	constants [][]byte
 }
 
 // owners returns how many services have sources in a job. All nodes count as the first service's.

@@ -3,7 +3,6 @@ package feed
 import (
 	"encoding/binary"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
@@ -69,7 +68,7 @@ type encoder struct {
 	symbols map[string]uint64
 	table   []byte // the symbols, encoded
 	scrapes []world.Scrape
-	packed  []byte
+	remote.Compressor
 }
 
 func (e *encoder) reset() {
@@ -189,13 +188,12 @@ func (e *encoder) appendHistograms(b []byte, t *world.Template, scrapes []world.
 	return b
 }
 
-// finish returns the compressed request. The caller owns it, since an HTTP transport may read it after a failed call.
+// finish returns the compressed request.
 func (e *encoder) finish() []byte {
 	plain := e.body
 	if e.v2 {
 		e.table = append(e.table, e.body...)
 		plain = e.table
 	}
-	e.packed = s2.EncodeSnappy(e.packed[:cap(e.packed)], plain)
-	return append([]byte(nil), e.packed...)
+	return e.Compress(plain)
 }

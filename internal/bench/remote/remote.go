@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -48,8 +49,11 @@ func AppendSample(b []byte, t int64, v float64) []byte {
 	return protowire.AppendVarint(append(b, tagTimestamp), uint64(t))
 }
 
-// SampleValueAt is where a sample's value starts.
-const SampleValueAt = 3
+// Compressor reuses its buffer. The zero value is ready.
+type Compressor struct{ packed []byte }
 
-// SampleSize returns the number of bytes that AppendSample appends.
-func SampleSize(t int64) int { return SampleValueAt + 9 + protowire.SizeVarint(uint64(t)) }
+// Compress returns the body of a request. The caller owns it, since an HTTP transport may read it after a failed call.
+func (c *Compressor) Compress(plain []byte) []byte {
+	c.packed = s2.EncodeSnappy(c.packed[:cap(c.packed)], plain)
+	return append([]byte(nil), c.packed...)
+}
