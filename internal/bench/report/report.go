@@ -143,6 +143,8 @@ type Mismatch struct {
 
 // Process is what one process used in the timed part.
 type Process struct {
+	// Member is the id of a member of Tidemark.
+	Member     string  `json:"member,omitempty"`
 	Host       string  `json:"host"`
 	PID        int     `json:"pid"`
 	Role       string  `json:"role"`
@@ -150,6 +152,11 @@ type Process struct {
 	PeakRSS    uint64  `json:"peak_rss_bytes"`
 	// ReadBytes came from sockets and files. It is known only on Linux.
 	ReadBytes uint64 `json:"read_bytes"`
+}
+
+// isSame also knows a member that one part measured on its own machine, and another from afar.
+func (p Process) isSame(q Process) bool {
+	return p.PID == q.PID && (p.Host == q.Host || (p.Member != "" && p.Member == q.Member))
 }
 
 // SelfRole is the role of the benchmark's own process, which is not part of the system under test.
@@ -264,7 +271,7 @@ func (r *Report) Merge(o *Report) error {
 		r.AddError(message, n)
 	}
 	for _, p := range o.Processes {
-		if !slices.ContainsFunc(r.Processes, func(q Process) bool { return p.Host == q.Host && p.PID == q.PID }) {
+		if !slices.ContainsFunc(r.Processes, p.isSame) {
 			r.Processes = append(r.Processes, p)
 		}
 	}

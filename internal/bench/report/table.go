@@ -110,20 +110,38 @@ func (r *Report) printUsage(out io.Writer) {
 		roles[p.Role] = true
 	}
 	table(out, func(w io.Writer) {
-		fmt.Fprintln(w, "use\tprocesses\tcores\tpeak resident MB")
+		fmt.Fprintln(w, "use\tprocesses\tcores\tpeak resident MB\tbusiest's cores\tlargest's MB")
 		for _, role := range slices.Sorted(maps.Keys(roles)) {
 			cores, rss, processes := r.Usage(role)
 			if role == "" {
 				role = "system under test"
 			}
 			if processes > 0 {
-				fmt.Fprintf(w, "%s\t%d\t%.2f\t%d\n", role, processes, cores, rss/1e6)
+				fmt.Fprintf(w, "%s\t%d\t%.2f\t%d\t%s\n", role, processes, cores, rss/1e6, r.mostUsed(role))
 			}
 		}
 	})
 	if r.DiskBytes > 0 {
 		fmt.Fprintf(out, "Disk: %d MB, %.2f bytes a sample over all copies\n\n", r.DiskBytes/1e6, r.bytesPerSample())
 	}
+}
+
+// mostUsed formats the most cores and the most memory of any one process, if a role has several.
+func (r *Report) mostUsed(role string) string {
+	var seconds float64
+	var rss uint64
+	n := 0
+	for _, p := range r.Processes {
+		if p.Role == role {
+			seconds = max(seconds, p.CPUSeconds)
+			rss = max(rss, p.PeakRSS)
+			n++
+		}
+	}
+	if n < 2 {
+		return "-\t-"
+	}
+	return fmt.Sprintf("%.2f\t%d", seconds/r.Setup.Seconds(), rss/1e6)
 }
 
 func (r *Report) bytesPerSample() float64 {

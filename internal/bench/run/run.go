@@ -13,6 +13,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -265,9 +266,7 @@ func (s *Session) measure(ctx context.Context) error {
 				return s.cfg.Beside(timed, s)
 			})
 		}
-		err = s.countRules(ctx, evaluators, func() {
-			s.report.Processes = usage.Watch(timed, func() usage.Roles { return s.Processes(timed) })
-		})
+		err = s.countRules(ctx, evaluators, func() { s.watch(timed) })
 		if now := time.Now(); now.Before(from.Add(s.cfg.Duration)) {
 			s.setTimed(from, now)
 		}
@@ -284,7 +283,34 @@ func (s *Session) measure(ctx context.Context) error {
 	return nil
 }
 
-// Processes returns the processes to measure.
+// watch measures processes until ctx ends. The first part also measures the members on other machines.
+func (s *Session) watch(ctx context.Context) {
+	var here, elsewhere []client.Member
+	var remote []report.Process
+	var err error
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		here, elsewhere = usage.Members(ctx, s.Client)
+		if s.cfg.Part.Index == 0 {
+			remote, err = usage.WatchRemote(ctx, s.cfg.Target, elsewhere)
+		}
+	})
+	local := usage.Watch(ctx, func() usage.Roles { return s.Processes(ctx) })
+	watching.Wait()
+	for _, m := range here {
+		if i := slices.IndexFunc(local, func(p report.Process) bool { return p.PID == m.PID }); i >= 0 {
+			local[i].Member = m.ID
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.Processes = append(local, remote...)
+	if err != nil {
+		s.report.AddError(err.Error(), 1)
+	}
+}
+
+// Processes returns the processes on this machine to measure.
 func (s *Session) Processes(ctx context.Context) usage.Roles {
 	roles := usage.Roles{os.Getpid(): report.SelfRole}
 	maps.Copy(roles, s.cfg.Processes)

@@ -1,4 +1,5 @@
-// Package usage measures the CPU, memory and disk that processes on this machine use, from outside them.
+// Package usage measures the CPU, memory and disk that processes use: from outside them on this machine, and by their
+// own metrics on others.
 package usage
 
 import (
@@ -19,16 +20,29 @@ import (
 // Roles names processes by their pid.
 type Roles map[int]string
 
-// LocalMembers returns the members of a Tidemark cluster that run on this machine. Other systems have none.
-func LocalMembers(ctx context.Context, c *client.Client) Roles {
+// Members returns the members of a Tidemark cluster, by whether they run on this machine. Other systems have none.
+func Members(ctx context.Context, c *client.Client) (here, elsewhere []client.Member) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	members, _ := c.Members(ctx)
-	roles := Roles{}
 	for _, m := range members {
-		if m.PID > 0 && isLocal(ctx, m.Address) {
-			roles[m.PID] = m.Role
+		switch {
+		case m.PID == 0:
+		case isLocal(ctx, m.Address):
+			here = append(here, m)
+		default:
+			elsewhere = append(elsewhere, m)
 		}
+	}
+	return here, elsewhere
+}
+
+// LocalMembers returns the roles of the members on this machine.
+func LocalMembers(ctx context.Context, c *client.Client) Roles {
+	here, _ := Members(ctx, c)
+	roles := Roles{}
+	for _, m := range here {
+		roles[m.PID] = m.Role
 	}
 	return roles
 }
