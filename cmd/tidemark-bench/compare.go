@@ -104,8 +104,7 @@ func (c *compareCommand) runOne(ctx context.Context, one contender) (r *report.R
 		return nil, err
 	}
 	fmt.Printf("\n== %s ==\n", system.Name)
-	cfg := c.Workload.config(c.Duration)
-	c.Estate.apply(&cfg)
+	cfg := c.Estate.config(c.Workload, c.Duration)
 	cfg.Target, cfg.Processes, cfg.DataDir = system.Target, system.Processes, system.DataDir
 	cfg.Ramp, cfg.Settle = c.Ramp.config(), system.Settle
 	if system.Name == "victoriametrics" {

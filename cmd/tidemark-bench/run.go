@@ -17,46 +17,55 @@ import (
 
 // workloadFlags choose the data and the queries.
 type workloadFlags struct {
-	Scale            float64       `default:"0.01" help:"Share of full load: 1 is 12 million series and 40,000 queries a minute."`
-	Seed             uint64        `default:"1" help:"Chooses the fleet, its samples and the queries."`
-	QuerySeed        uint64        `help:"Chooses other dashboards and queries over the same samples."`
-	Queries          float64       `placeholder:"N" help:"Queries a minute, in place of those that follow from the scale."`
-	Rules            int           `placeholder:"N" help:"Load this many rules into the system, at 30 s, in place of sending alerts as queries. Full load has 2,600."`
-	History          time.Duration `default:"1h" help:"How much history to load first."`
-	Past             time.Duration `placeholder:"336h" help:"Load this much thinner history before that: all its series, and few of their samples."`
-	PastEvery        time.Duration `default:"2m" help:"The time between the scrapes of --past, a multiple of 4 s."`
-	PastMetric       string        `placeholder:"NAME" help:"Give only this metric a past."`
-	Warmup           time.Duration `default:"3m" help:"How long queries run before the timed part."`
-	NativeHistograms bool          `help:"Give every pod two native histograms."`
-	Shape            string        `enum:",huge,bare,onejob,federated" default:"" placeholder:"NAME" help:"An unusual fleet: huge has one very large source, bare no job or instance labels, onejob a single job, and federated a third of its series under one instance."`
-	RemoteWrite      string        `default:"1.0" enum:"1.0,2.0" help:"Version of remote write: 1.0 or 2.0."`
-	Pairs            string        `enum:",both,a-down,b-down" default:"" placeholder:"STATE" help:"Send everything from two replicas, a and b. With both they stay up. With a-down or b-down, that one stops when the timed part begins."`
-	SenderSources    int           `default:"16" placeholder:"N" help:"Sources for each sender, which has one request in flight. With 68, a sender has about 7,500 samples a second."`
-	Checks           int           `default:"300" help:"About how many answers to compare with Prometheus' engine."`
+	Scale            float64        `default:"0.01" help:"Share of full load: 1 is 12 million series and 40,000 queries a minute."`
+	Seed             uint64         `default:"1" help:"Chooses the fleet, its samples and the queries."`
+	QuerySeed        uint64         `help:"Chooses other dashboards and queries over the same samples."`
+	Queries          float64        `placeholder:"N" help:"Queries a minute, in place of those that follow from the scale."`
+	Rules            int            `placeholder:"N" help:"Load this many rules into the system, at 30 s, in place of sending alerts as queries. Full load has 2,600."`
+	History          *time.Duration `placeholder:"1h" help:"How much history to load first: an hour, or 31 days for the workload slo."`
+	Past             time.Duration  `placeholder:"336h" help:"Load this much thinner history before that: all its series, and few of their samples."`
+	PastEvery        time.Duration  `default:"2m" help:"The time between the scrapes of --past, a multiple of 4 s."`
+	PastMetric       string         `placeholder:"NAME" help:"Give only this metric a past."`
+	Warmup           time.Duration  `default:"3m" help:"How long queries run before the timed part."`
+	NativeHistograms bool           `help:"Give every pod two native histograms."`
+	Shape            string         `enum:",huge,bare,onejob,federated" default:"" placeholder:"NAME" help:"An unusual fleet: huge has one very large source, bare no job or instance labels, onejob a single job, and federated a third of its series under one instance."`
+	RemoteWrite      string         `default:"1.0" enum:"1.0,2.0" help:"Version of remote write: 1.0 or 2.0."`
+	Pairs            string         `enum:",both,a-down,b-down" default:"" placeholder:"STATE" help:"Send everything from two replicas, a and b. With both they stay up. With a-down or b-down, that one stops when the timed part begins."`
+	SenderSources    int            `default:"16" placeholder:"N" help:"Sources for each sender, which has one request in flight. With 68, a sender has about 7,500 samples a second."`
+	Checks           int            `default:"300" help:"About how many answers to compare with Prometheus' engine."`
 }
 
 func (f workloadFlags) config(duration time.Duration) run.Config {
+	history := time.Hour
+	if f.History != nil {
+		history = *f.History
+	}
 	return run.Config{
 		World: world.Config{Seed: f.Seed, Scale: f.Scale, Native: f.NativeHistograms, Shape: f.Shape},
 		V2:    f.RemoteWrite == "2.0", Pairs: feed.Pairs(f.Pairs), PerMinute: f.Queries, TrafficSeed: f.QuerySeed,
-		History: f.History, Warmup: f.Warmup, Duration: duration, Checks: f.Checks, Progress: os.Stderr,
+		History: history, Warmup: f.Warmup, Duration: duration, Checks: f.Checks, Progress: os.Stderr,
 		Past: f.Past, PastEvery: f.PastEvery, PastMetric: f.PastMetric, Rules: f.Rules, SenderSources: f.SenderSources,
 	}
 }
 
 // estateFlags choose another workload than Harborline's.
 type estateFlags struct {
-	Workload string `enum:"harborline,estate" default:"harborline" help:"With estate, --scale 1 is a Kubernetes company with 100 million series and 120,000 queries a minute."`
+	Workload string `enum:"harborline,estate,slo" default:"harborline" help:"With estate, --scale 1 is a Kubernetes company with 100 million series and 120,000 queries a minute. With slo, it is that company's 12,000 queries a minute that read weeks."`
 	Slice    string `placeholder:"NAMES" help:"Keep all the estate's pods, but only these metrics and their queries: pods, services, mesh or names of metrics, with commas."`
 	Rollout  bool   `help:"Replace a third of the estate's pods in the first five minutes of the timed part."`
 }
 
-func (f estateFlags) apply(cfg *run.Config) {
-	if f.Workload == run.Estate {
-		cfg.Workload = run.Estate
+func (f estateFlags) config(common workloadFlags, duration time.Duration) run.Config {
+	cfg := common.config(duration)
+	if f.Workload != "harborline" {
+		cfg.Workload = f.Workload
+	}
+	if f.Workload == run.SLO && common.History == nil {
+		cfg.History = 31 * 24 * time.Hour
 	}
 	cfg.Slice = f.Slice
 	cfg.Rollout = f.Rollout
+	return cfg
 }
 
 // rampFlags ask for the highest rate of queries.
@@ -120,8 +129,7 @@ type runCommand struct {
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	cfg := c.Workload.config(c.Duration)
-	c.Estate.apply(&cfg)
+	cfg := c.Estate.config(c.Workload, c.Duration)
 	cfg.Ramp = c.Ramp.config()
 	if err := c.Target.apply(&cfg); err != nil {
 		return err

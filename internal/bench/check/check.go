@@ -159,11 +159,12 @@ const (
 func (c Checker) estateInputs(expr parser.Expr, r Record) inputs {
 	in := inputs{data: oracle.EstateData{Estate: c.Estate, Origin: c.Origin, Until: r.Acked.OfQueue}, interval: 30_000, inFlight: math.MaxInt64}
 	window := reach(expr)
-	affordable := min(maxSeries, maxSamples/(1+min(window, max(0, r.Query.End-c.Origin))/in.interval))
+	var samples int64
 	for _, matchers := range parser.ExtractSelectors(expr) {
 		for s := range c.Estate.Select(matchers, c.Origin, gridOf(r.Query).start-window, r.Query.End) {
 			in.series++
-			if int64(in.series) > affordable {
+			samples += min(s.To-s.From, 1+window/in.interval)
+			if in.series > maxSeries || samples > maxSamples {
 				return inputs{tooLarge: true}
 			}
 			acked := r.Acked.OfQueue(s.Queue)

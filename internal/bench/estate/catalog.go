@@ -114,6 +114,16 @@ func (c *catalog) addServices(rng *rand.Rand) {
 	}
 }
 
+// calm gives every service a scrape a minute, and pods that live two days.
+func (c *catalog) calm() {
+	for _, b := range c.blueprints {
+		b.life = 2 * day
+		for _, x := range b.exports {
+			x.interval = 60_000
+		}
+	}
+}
+
 // namedSlice returns the metrics of a named slice. Any other name stands for itself.
 func namedSlice(name string) string {
 	switch name {

@@ -11,6 +11,7 @@
 package estate
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/big"
@@ -40,6 +41,9 @@ type Config struct {
 	Scale float64
 	// Slice, if set, keeps all pods and few metrics. It lists metrics and named slices, with commas between.
 	Slice string
+	// SLO keeps only the metrics that objectives are about, unless there is a Slice. It makes a month of them cheap to
+	// load: all are scraped once a minute, and pods live two days.
+	SLO bool
 }
 
 // Size is how large an estate is at any time.
@@ -77,6 +81,11 @@ func New(cfg Config) (*Estate, error) {
 	}
 	e.count()
 	e.stretch = e.births() / (dailyChurn * float64(e.Series))
+	if cfg.SLO {
+		cfg.Slice = cmp.Or(cfg.Slice, "http_requests_total,up,go_goroutines")
+		e.stretch = 1
+		e.calm()
+	}
 	if cfg.Slice != "" {
 		if err := e.cut(cfg.Slice); err != nil {
 			return nil, err

@@ -120,6 +120,9 @@ func New(cfg Config) *Feed {
 // dealOutEstate gives each part whole agents in a row, so that it has all the samples of most of its services.
 func (f *Feed) dealOutEstate(e *estate.Estate) {
 	f.window = 20 * 60_000
+	if e.SLO {
+		f.window = 4 * 3_600_000
+	}
 	for i := range e.Queues() {
 		agentsFirst := i - i%estate.QueuesPerAgent
 		s := f.newSender(0, agentsFirst*max(1, f.cfg.Part.Of)/e.Queues())

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -20,7 +21,7 @@ func (r *Report) Print(out io.Writer) {
 	s := r.Setup
 	fmt.Fprintf(out, "\nScale %g, seed %d: %d series, %.0f s timed, %d of %d parts\n", s.Scale, s.Seed, s.Series, s.Seconds(), len(r.Parts), s.Of)
 	if s.Workload != "" {
-		fmt.Fprintf(out, "Workload: %s, %s\n", s.Workload, cmp.Or(s.Slice, "all metrics"))
+		fmt.Fprintf(out, "Workload: %s\n", strings.TrimSpace(s.Workload+" "+s.Slice))
 	}
 	if s.Pairs != "" {
 		fmt.Fprintf(out, "Pairs: %s\n", s.Pairs)

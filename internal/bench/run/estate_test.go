@@ -64,3 +64,21 @@ func TestAStoreThatDropsAnEstatesSamplesFails(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, r.Verdict(), "differ from Prometheus' engine")
 }
+
+func TestObjectivesAreCheckedOverDays(t *testing.T) {
+	t.Parallel()
+	onTheFirstDay := func(_ labels.Labels, t int64) bool { return t < time.Now().Add(-48*time.Hour).UnixMilli() }
+	for name, store := range map[string]benchtest.Options{"a faithful store": {}, "a store that drops old samples": {Drop: onTheFirstDay}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, err := Run(t.Context(), Config{
+				Workload: SLO, Slice: "http_requests_total", World: world.Config{Seed: 1, Scale: 0.00002}, Target: benchtest.Start(t, store).Target,
+				PerMinute: 600, History: 72 * time.Hour, Duration: 3 * time.Second, Checks: 30,
+			})
+			require.NoError(t, err)
+			require.Empty(t, r.Errors)
+			require.Positive(t, r.Check.Points)
+			require.Equal(t, store.Drop != nil, r.Check.Wrong > 0, r.Check.Mismatches)
+		})
+	}
+}

@@ -30,7 +30,7 @@ import (
 
 // Config describes a run.
 type Config struct {
-	// Workload is "" for Harborline's, or Estate, which takes only the seed and the scale from World.
+	// Workload is "" for Harborline's, or Estate or SLO, which take only the seed and the scale from World.
 	Workload string
 	// Slice is as in estate.Config. Rollout replaces a third of an estate's pods when the timed part begins.
 	Slice   string

@@ -15,8 +15,13 @@ import (
 	"harborline.example/tidemark/internal/bench/world"
 )
 
-// Estate is the Config.Workload of a Kubernetes company.
-const Estate = "estate"
+// The values of Config.Workload, besides "" for Harborline's.
+const (
+	// Estate is a Kubernetes company.
+	Estate = "estate"
+	// SLO is the queries of that company that read weeks, with only their metrics.
+	SLO = "slo"
+)
 
 // workload is what a run does differently for a world and for an estate.
 type workload struct {
@@ -33,12 +38,12 @@ type workload struct {
 
 func newWorkload(cfg *Config) (workload, error) {
 	switch {
-	case cfg.Workload == Estate:
+	case cfg.Workload == Estate || cfg.Workload == SLO:
 		return newEstate(cfg)
 	case cfg.Workload != "":
 		return workload{}, fmt.Errorf("there is no workload %q", cfg.Workload)
 	case cfg.Slice != "" || cfg.Rollout:
-		return workload{}, errors.New("only the workload estate has slices, and a rollout on request")
+		return workload{}, errors.New("only the workloads estate and slo have slices, and a rollout on request")
 	}
 	w, err := world.New(cfg.World)
 	if err != nil {
@@ -57,15 +62,19 @@ func newEstate(cfg *Config) (workload, error) {
 		"pairs": cfg.Pairs != feed.NoPairs, "rules to load": cfg.Rules > 0, "thin past": cfg.Past > 0,
 	} {
 		if set {
-			return workload{}, fmt.Errorf("the workload estate has no %s", option)
+			return workload{}, fmt.Errorf("the workload %s has no %s", cfg.Workload, option)
 		}
 	}
-	e, err := estate.New(estate.Config{Seed: cfg.World.Seed, Scale: cfg.World.Scale, Slice: cfg.Slice})
+	e, err := estate.New(estate.Config{Seed: cfg.World.Seed, Scale: cfg.World.Scale, Slice: cfg.Slice, SLO: cfg.Workload == SLO})
 	if err != nil {
 		return workload{}, err
 	}
+	rate := float64(traffic.EstateRate)
+	if e.SLO {
+		rate = traffic.SLORate
+	}
 	return workload{
-		estate: e, series: e.Series, perMinute: traffic.EstateRate * min(1, e.Scale), witness: e.Witness(),
+		estate: e, series: e.Series, perMinute: rate * min(1, e.Scale), witness: e.Witness(),
 		description: fmt.Sprintf("%d series of %d metrics on %d pods, with %.0f samples a second on %d queues",
 			e.Series, len(e.Names()), e.Pods, e.SamplesPerSecond, e.Queues()),
 	}, nil

@@ -15,6 +15,7 @@ func Step(span time.Duration, points int) time.Duration {
 	raw := span / time.Duration(points)
 	steps := []time.Duration{
 		minInterval, 20 * time.Second, 30 * time.Second, time.Minute, 2 * time.Minute, 5 * time.Minute, 10 * time.Minute,
+		15 * time.Minute, 20 * time.Minute, 30 * time.Minute, time.Hour, 2 * time.Hour, 3 * time.Hour, 6 * time.Hour, 12 * time.Hour,
 	}
 	for i, step := range steps[:len(steps)-1] {
 		if raw <= (step+steps[i+1])/2 {

@@ -18,10 +18,11 @@ import (
 	"harborline.example/tidemark/internal/bench/world"
 )
 
-// The queries a minute at scale 1, of a world and of an estate.
+// The queries a minute at scale 1, of a world, an estate and an estate's objectives.
 const (
 	FullRate   = 40_000
 	EstateRate = 120_000
+	SLORate    = 12_000
 )
 
 // dashboardLife is the mean time for which a dashboard exists: one in a hundred is replaced every minute.
@@ -110,6 +111,9 @@ func New(cfg Config) *Schedule {
 	if cfg.Estate != nil {
 		s.library = newStock(cfg.Estate, s.rng)
 		s.mix = mix{queriesPerDashboard: EstateRate / 4000, adHoc: 2000.0 / EstateRate, alerts: 100_000.0 / EstateRate}
+		if cfg.Estate.SLO {
+			s.mix = mix{queriesPerDashboard: SLORate / 1000, adHoc: 100.0 / SLORate, alerts: 10_000.0 / SLORate}
+		}
 	} else {
 		s.library = &harborline{world: cfg.World, rng: s.rng, grammar: forms(), asked: map[string]bool{}}
 		s.mix = mix{queriesPerDashboard: FullRate / 2000, adHoc: 0.07, alerts: 0.13}

@@ -14,7 +14,9 @@ type stock struct {
 	estate *estate.Estate
 	rng    *rand.Rand
 	// boards has a kind of dashboard for each popularity rank, and repeats.
-	boards        []board
+	boards []board
+	// spans, if set, replace the usual ranges of dashboards.
+	spans         []time.Duration
 	rules, adHocs []template
 }
 
@@ -27,6 +29,9 @@ func newStock(e *estate.Estate, rng *rand.Rand) *stock {
 	s.boards[21] = clusterBoard()
 	s.boards[71] = clusterBoard()
 	s.boards[37] = fleetBoard()
+	if e.SLO {
+		s.useObjectives()
+	}
 	return s
 }
 
@@ -77,6 +82,10 @@ func (s *stock) newDashboard(rank int) *dashboard {
 	b := s.boards[rank%len(s.boards)]
 	svc := s.service(b.panels[0].text, 30)
 	d := newView(rank)
+	if s.spans != nil {
+		d.span = s.spans[rank%len(s.spans)]
+		d.refresh = max(d.refresh, time.Minute)
+	}
 	d.variables = s.pods(svc)
 	if b.variable != "" {
 		e := s.fill(template{text: `kube_pod_info{cluster="$cluster",namespace="$namespace"}`}, "", svc)
