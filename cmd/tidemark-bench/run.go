@@ -50,9 +50,10 @@ func (f workloadFlags) config(duration time.Duration) run.Config {
 
 // estateFlags choose another workload than Harborline's.
 type estateFlags struct {
-	Workload string `enum:"harborline,estate,slo" default:"harborline" help:"With estate, --scale 1 is a Kubernetes company with 100 million series and 120,000 queries a minute. With slo, it is that company's 12,000 queries a minute that read weeks."`
-	Slice    string `placeholder:"NAMES" help:"Keep all the estate's pods, but only these metrics and their queries: pods, services, mesh or names of metrics, with commas."`
-	Rollout  bool   `help:"Replace a third of the estate's pods in the first five minutes of the timed part."`
+	Workload string        `enum:"harborline,estate,slo" default:"harborline" help:"With estate, --scale 1 is a Kubernetes company with 100 million series and 120,000 queries a minute. With slo, it is that company's 12,000 queries a minute that read weeks."`
+	Slice    string        `placeholder:"NAMES" help:"Keep all the estate's pods, but only these metrics and their queries: pods, services, mesh or names of metrics, with commas."`
+	Rollout  bool          `help:"Replace a third of the estate's pods in the first five minutes of the timed part."`
+	Backlog  time.Duration `placeholder:"2m" help:"A third of the estate's senders send nothing for this long, and catch up when the timed part begins."`
 }
 
 func (f estateFlags) config(common workloadFlags, duration time.Duration) run.Config {
@@ -65,6 +66,7 @@ func (f estateFlags) config(common workloadFlags, duration time.Duration) run.Co
 	}
 	cfg.Slice = f.Slice
 	cfg.Rollout = f.Rollout
+	cfg.Backlog = f.Backlog
 	return cfg
 }
 

@@ -60,6 +60,8 @@ type Ack struct {
 	Samples    int
 	// Failure is the error of the first attempt, if it took several.
 	Failure error
+	// CatchingUp is set from a stall until the sender has to wait for samples again.
+	CatchingUp bool
 }
 
 // Feed writes one part of a world.
@@ -71,6 +73,7 @@ type Feed struct {
 	// window is how much of every series' history is written before any series goes further, in milliseconds.
 	window   int64
 	outage   atomic.Pointer[time.Time]
+	stall    atomic.Pointer[[2]time.Time]
 	encoders sync.Pool
 	written  atomic.Int64
 	holding  sync.Mutex // one Hold gathers turns at a time
@@ -92,6 +95,7 @@ type sender struct {
 	lag     int64
 	part    int
 	own     bool
+	stalls  bool
 	// Every sample up to acked has been acknowledged, and none after sent has left. acked <= sent.
 	acked, sent atomic.Int64
 	// turn holds a token while a live request is in flight or the sender is held back.
@@ -127,6 +131,7 @@ func (f *Feed) dealOutEstate(e *estate.Estate) {
 		agentsFirst := i - i%estate.QueuesPerAgent
 		s := f.newSender(0, agentsFirst*max(1, f.cfg.Part.Of)/e.Queues())
 		s.queue = e.Queue(i)
+		s.stalls = i/estate.QueuesPerAgent%3 == 0
 		f.senders = append(f.senders, s)
 	}
 }

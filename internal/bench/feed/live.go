@@ -24,12 +24,17 @@ func (f *Feed) Live(ctx context.Context) error {
 }
 
 func (f *Feed) runSender(ctx context.Context, s *sender) error {
-	for {
+	for catchingUp := false; ; {
 		after := s.acked.Load()
 		through, full := s.Next(after)
 		due := time.UnixMilli(full + s.lag + s.skew)
+		catchingUp = catchingUp && time.Now().After(due)
 		if !client.SleepUntil(ctx, due) {
 			return ctx.Err()
+		}
+		if stall := f.stall.Load(); stall != nil && s.stalls && due.After(stall[0]) && due.Before(stall[1]) {
+			catchingUp = true
+			client.SleepUntil(ctx, stall[1])
 		}
 		if f.isDown(s, due) {
 			s.down.Store(true)
@@ -58,10 +63,13 @@ func (f *Feed) runSender(ctx context.Context, s *sender) error {
 			return err
 		}
 		if f.cfg.OnAck != nil {
-			f.cfg.OnAck(Ack{Due: due, Wait: time.Since(due), Took: time.Since(sent), Samples: samples, Failure: failure})
+			f.cfg.OnAck(Ack{Due: due, Wait: time.Since(due), Took: time.Since(sent), Samples: samples, Failure: failure, CatchingUp: catchingUp})
 		}
 	}
 }
+
+// ScheduleStall keeps a third of an estate's agents from sending between two times. Then they catch up as fast as they can.
+func (f *Feed) ScheduleStall(from, to time.Time) { f.stall.Store(&[2]time.Time{from, to}) }
 
 // Overdue returns how many live requests were due before t and have not been acknowledged.
 func (f *Feed) Overdue(t int64) int {

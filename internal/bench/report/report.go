@@ -28,6 +28,8 @@ const (
 	// WriteAck is from when a write was due, and WriteSent from when its sender was free to send it.
 	WriteAck  = "write ack"
 	WriteSent = "write ack, once sent"
+	// WriteCatchingUp is WriteSent for senders that are working off a backlog. Their writes are in no other class.
+	WriteCatchingUp = "write ack, catching up"
 	// SendDelay is how late the benchmark itself sent its queries. Every wait includes it.
 	SendDelay = "send delay"
 )
@@ -101,6 +103,8 @@ type Writes struct {
 	// LagMillis is the longest in the timed part from when a request was due until it was acknowledged. That includes
 	// its wait behind the earlier requests of its sender.
 	LagMillis int64 `json:"lag_ms"`
+	// CatchUpMillis is how long the senders with a backlog took to work it off.
+	CatchUpMillis int64 `json:"catch_up_ms,omitempty"`
 }
 
 // Slow is one slow query.
@@ -289,6 +293,7 @@ func (w *Writes) merge(o Writes) {
 	w.Loaded = min(w.Loaded, o.Loaded)
 	w.WorstMillis = max(w.WorstMillis, o.WorstMillis)
 	w.LagMillis = max(w.LagMillis, o.LagMillis)
+	w.CatchUpMillis = max(w.CatchUpMillis, o.CatchUpMillis)
 }
 
 func (c *Check) merge(o Check) {

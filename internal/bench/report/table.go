@@ -33,6 +33,9 @@ func (r *Report) Print(out io.Writer) {
 	if r.Rules != nil {
 		fmt.Fprintln(out, r.Rules)
 	}
+	if r.Writes.CatchUpMillis > 0 {
+		fmt.Fprintf(out, "Backlog: worked off in %.1f s\n", float64(r.Writes.CatchUpMillis)/1000)
+	}
 	fmt.Fprintf(out, "Live: %.0f samples a second, and senders at most %.1f s behind\n\n", float64(r.Writes.Timed)/s.Seconds(), float64(r.Writes.LagMillis)/1000)
 	r.printClasses(out)
 	r.printUsage(out)
@@ -78,7 +81,7 @@ func (l *Latency) Percentile(q float64) string {
 func (r *Report) printClasses(out io.Writer) {
 	order := []string{
 		Panel, string(traffic.Panel), string(traffic.InstantPanel), Dashboard, FirstLoad,
-		string(traffic.Alert), string(traffic.AdHoc), string(traffic.Lookup), WriteAck, WriteSent, SendDelay,
+		string(traffic.Alert), string(traffic.AdHoc), string(traffic.Lookup), WriteAck, WriteSent, WriteCatchingUp, SendDelay,
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
 		if !slices.Contains(order, name) {

@@ -35,6 +35,8 @@ type Config struct {
 	// Slice is as in estate.Config. Rollout replaces a third of an estate's pods when the timed part begins.
 	Slice   string
 	Rollout bool
+	// Backlog is how long a third of an estate's senders send nothing before the timed part.
+	Backlog time.Duration
 	World   world.Config
 	Target  client.Config
 	// V2 chooses remote write 2.0.
@@ -90,6 +92,8 @@ func (cfg *Config) validate() error {
 		return errors.New("the query rate, or the number of checks, rules or sources for a sender, is out of range")
 	case cfg.Ramp.Steps > 0 && (cfg.Part.Of > 1 || cfg.Ramp.Settle < 0 || cfg.Ramp.Timed <= 0):
 		return errors.New("a ramp needs a run of one part, a positive timed length and a settling time that is not negative")
+	case cfg.Backlog < 0 || cfg.Backlog > cfg.Warmup:
+		return errors.New("a backlog builds up during the warm-up, so it must lie between 0 and that")
 	case cfg.Part.Of > 1 && cfg.Start.IsZero():
 		return errors.New("the parts of a run need a shared start time")
 	case cfg.Pairs.HasOutage() && cfg.Part.Of > 1:
@@ -249,6 +253,7 @@ func (s *Session) measure(ctx context.Context) error {
 	from := start.Add(s.cfg.Warmup)
 	s.setTimed(from, from.Add(s.cfg.Duration))
 	s.Feed.ScheduleOutage(from)
+	s.Feed.ScheduleStall(from.Add(-s.cfg.Backlog), from)
 	if s.cfg.Rollout {
 		s.rollOut(from)
 	}

@@ -140,6 +140,10 @@ func (s *Session) whileTimed(at time.Time, record func(*report.Report)) {
 }
 
 func (s *Session) recordAck(ack feed.Ack) {
+	if ack.CatchingUp {
+		s.recordCatchingUp(ack)
+		return
+	}
 	s.whileTimed(ack.Due, func(r *report.Report) {
 		if s.writesCounted {
 			return
@@ -157,6 +161,21 @@ func (s *Session) recordAck(ack feed.Ack) {
 	defer s.mu.Unlock()
 	if from := s.report.Setup.From; from != 0 && time.Now().Add(s.cfg.Warmup).UnixMilli() >= from {
 		s.report.Writes.WorstMillis = max(s.report.Writes.WorstMillis, ack.Wait.Milliseconds())
+	}
+}
+
+// recordCatchingUp keeps a stall, which is the benchmark's doing, out of the waits and the lag.
+func (s *Session) recordCatchingUp(ack feed.Ack) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.report
+	r.Class(report.WriteCatchingUp).Add(ack.Took, "", false)
+	r.Writes.CatchUpMillis = max(r.Writes.CatchUpMillis, time.Now().UnixMilli()-r.Setup.From)
+	if due := ack.Due.UnixMilli(); r.Setup.From <= due && due < r.Setup.To {
+		r.Writes.Timed += int64(ack.Samples)
+	}
+	if ack.Failure != nil {
+		r.AddError("write, later accepted: "+ack.Failure.Error(), 1)
 	}
 }
 

@@ -42,8 +42,8 @@ func newWorkload(cfg *Config) (workload, error) {
 		return newEstate(cfg)
 	case cfg.Workload != "":
 		return workload{}, fmt.Errorf("there is no workload %q", cfg.Workload)
-	case cfg.Slice != "" || cfg.Rollout:
-		return workload{}, errors.New("only the workloads estate and slo have slices, and a rollout on request")
+	case cfg.Slice != "" || cfg.Rollout || cfg.Backlog > 0:
+		return workload{}, errors.New("only the workloads estate and slo have slices, rollouts and backlogs")
 	}
 	w, err := world.New(cfg.World)
 	if err != nil {
