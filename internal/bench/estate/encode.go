@@ -23,8 +23,8 @@ type encoder struct {
 }
 
 func (e *Estate) encode(fill func(*encoder)) (body []byte, samples int) {
-	enc := e.encoders.Get().(*encoder)
-	defer e.encoders.Put(enc)
+	enc := <-e.encoders
+	defer func() { e.encoders <- enc }()
 	enc.samples = 0
 	enc.body = enc.body[:0]
 	fill(enc)

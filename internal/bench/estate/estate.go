@@ -15,7 +15,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
-	"sync"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -63,7 +63,8 @@ type Estate struct {
 	// unshuffle is the inverse of shuffle in a full cluster, and in the last.
 	unshuffle [2]int
 	rollout   atomic.Int64
-	encoders  sync.Pool
+	// encoders are one fewer than the cores. Without that bound, a burst of requests holds up the queries for tens of milliseconds.
+	encoders chan *encoder
 }
 
 // New builds the estate that cfg describes.
@@ -73,7 +74,10 @@ func New(cfg Config) (*Estate, error) {
 	}
 	e := &Estate{Config: cfg, catalog: newCatalog(cfg.Seed)}
 	e.rollout.Store(math.MaxInt64 / 2)
-	e.encoders.New = func() any { return new(encoder) }
+	e.encoders = make(chan *encoder, max(1, runtime.GOMAXPROCS(0)-1))
+	for range cap(e.encoders) {
+		e.encoders <- new(encoder)
+	}
 	e.Pods = e.podsAt(cfg.Scale)
 	e.Services = e.ServiceOfPod(e.Pods-1).index + 1
 	for i, pods := range []int{podsPerCluster, (e.Pods-1)%podsPerCluster + 1} {
