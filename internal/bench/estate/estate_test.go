@@ -264,7 +264,8 @@ func TestValuesBehaveAndCompressLikeRealOnes(t *testing.T) {
 			flat++
 		}
 	}
-	// Prometheus' documentation gives one to two bytes a sample.
+	t.Logf("%.2f bytes a sample, and %d of %d series are flat", float64(bytes)/float64(count), flat, series)
+	// Real ones take one to two bytes a sample in these chunks.
 	require.InDelta(t, 1.4, float64(bytes)/float64(count), 0.6)
 	require.InDelta(t, 0.6, float64(flat)/float64(series), 0.15)
 }
