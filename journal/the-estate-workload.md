@@ -14,7 +14,7 @@ stores every source and template, scrapes everything every 4 s, sends whole scra
   Sizes come from evenly spread sequences and not from the seed, so the first 118 services are a fair sample of all.
 - **Scrapes are split, and a queue's progress is still one time.** We first meant to give each queue a cursor of a time and a position in the scrape. It was
   simpler to make a scrape's pods ready 2 ms apart. Marks, holds, parts and resuming then stayed as they were, and the check knows each series' queue.
-  So 94 to 99% of checked answers were compared at the live edge, with no sender held back in the timed part. A slice of services had 86%.
+  So 96% or more of checked answers were compared at the live edge, with no sender held back in the timed part. A slice of services had 86%, and a run in two parts 92%.
 - **Checks go by form.** An even chance gives five checks in six to rules, and a wide instant at "now" nearly always meets a sample in flight. Each form gets
   a like share, and one more probe with all senders held. Half the rules leave their threshold to the sender, so that their answers have values to compare.
 - The run loop, schedule, feed, check and report are shared. Harborline's load is unchanged: before and after, 100,000 events and the bodies of 2,670 requests
@@ -72,8 +72,8 @@ this machine, and copying the labels and missing the cache take as much again.
 | | ns a sample, against the first | bytes a sample | |
 |---|---|---|---|
 | first: neighbouring constants joined, behind pointers | 657 (median of six) | 45 | |
-| one string of constants for each series | 0.86 | 45 | The strings are megabytes, and miss the cache too |
-| that, compressed in blocks of 64 KiB | 0.91 | 52 | "bench: compress an estate's requests block by block" |
+| one string of constants for each series | 0.90 | 45 | The strings are megabytes, and miss the cache too |
+| that, compressed in blocks of 64 KiB | 0.94 | 52 | "bench: compress an estate's requests block by block" |
 | Snappy's references written directly, with no plain text | **0.63** | 75 | "bench: write an estate's Snappy references directly" |
 | labels by number, copied 32 bytes at a time | 0.81 | 45 | No better than `append` |
 | **labels by number, with `append`** | **0.80** | 45 | kept |

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/bench/feed"
 	"harborline.example/tidemark/internal/bench/report"
 	"harborline.example/tidemark/internal/bench/world"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // twoAgents is a slice of an estate that two parts can share.
@@ -66,6 +67,7 @@ func TestAStoreThatDropsAnEstatesSamplesFails(t *testing.T) {
 }
 
 func TestObjectivesAreCheckedOverDays(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	onTheFirstDay := func(_ labels.Labels, t int64) bool { return t < time.Now().Add(-48*time.Hour).UnixMilli() }
 	for name, store := range map[string]benchtest.Options{"a faithful store": {}, "a store that drops old samples": {Drop: onTheFirstDay}} {

@@ -30,6 +30,7 @@ func estateRates(t *testing.T, slice string, each func(Request)) map[string]floa
 }
 
 func TestTheEstateHasItsRatesAndASliceKeepsThem(t *testing.T) {
+	suite.Large(t)
 	whole := estateRates(t, "", func(r Request) {
 		if strings.Count(r.Query.Expr, "$") > strings.Count(r.Query.Expr, "$1") {
 			t.Fatalf("%s has an open variable", r.Query.Expr)
