@@ -83,7 +83,7 @@ func TestKnownAReplicaExactlyMidwayPassesForLateSamples(t *testing.T) {
 	out := c.Run("import", unnamedBlock(t, end, 31*second))
 	require.Zero(t, out.Code, out.Err)
 	require.Contains(t, out.Err, "If they are a second replica's, both now count")
-	knownbug.Open(t, "midway-replica-passes-for-late", doubling(c.Client, end))
+	knownbug.Limit(t, "midway-replica-passes-for-late", doubling(c.Client, end))
 }
 
 // watched returns a client whose requests call before, and whose replies call after.
