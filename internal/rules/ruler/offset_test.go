@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -61,4 +62,35 @@ func TestFinalizingKeepsTheTimesOfSamplesAndTheAlerts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Whether a window misses a sample depends on the two groups' times, which their names decide. So the alerts are in many groups.
+func TestTheDefaultOffsetCutsNoWindowOfAnotherGroupsAlertShort(t *testing.T) {
+	const readers = 8
+	const reader = `, {name: h%[1]d, rules: [
+  {alert: Rate%[1]d, expr: "rate(n[2m]) > 0", for: 2m},
+  {alert: Offset%[1]d, expr: "n > n offset 1m", for: 2m},
+  {alert: Subquery%[1]d, expr: "min_over_time(count_over_time(n[1m])[2m:1s]) == 1 and count_over_time(count_over_time(n[1m])[2m:1s]) == 120", for: 2m},
+  {alert: Gone%[1]d, expr: "absent_over_time(n[1m])", for: 2m}]}`
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		file := `groups: [{name: g, rules: [{record: n, expr: "sum(errors) * time()"}]}`
+		for i := range readers {
+			file += fmt.Sprintf(reader, i)
+		}
+		g.send("errors", 1, -time.Minute, time.Hour)
+		g.loadAsWritten(file + "]")
+		time.Sleep(7 * time.Minute)
+		g.kill()
+		time.Sleep(2 * time.Minute)
+		g = g.start("b", 0, nil)
+		time.Sleep(5 * time.Minute)
+		for i := range readers {
+			for _, name := range []string{"Rate", "Offset", "Subquery"} {
+				name += fmt.Sprint(i)
+				require.Equal(t, 1, g.firings(name), name)
+				require.False(t, g.hasResolved(name), name)
+			}
+			require.Empty(t, g.notices(fmt.Sprint("Gone", i)))
+		}
+	})
 }

@@ -143,7 +143,8 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	}
 	t.Span = span
 	t.first.Span = span
-	if isLate := r.now-span.First > foreignSlack; isLate && t.first.Rule == t.Rule {
+	isLate := r.now-span.First > foreignSlack
+	if t.first.Rule == t.Rule && (isLate || r.index().LooksBackOnDelayed(t.Rule)) {
 		if t.first.Rule, t.err = r.cfg.Trailing(ctx, t.first, r.senders(t).Index); t.err != nil {
 			return
 		}

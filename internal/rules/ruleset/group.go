@@ -79,6 +79,7 @@ type Rule struct {
 
 	position int     // in Group.Rules
 	local    []Input // those in its own group
+	trails   bool    // it is a result of Index.TrailingInputs
 }
 
 // Selector is one selector of a rule's query.

@@ -38,29 +38,70 @@ func (r *Rule) InHindsight() *Rule {
 // them up to its own time while making up for a fault, its view would jump ahead and back, and a condition of 20 s could pass
 // for one of 35 s. So those selectors are made to end that much early. Selectors within a subquery stay as they are.
 // So do those of which isSent is true: a sender writes that metric too, and its samples do not trail.
+//
+// Where the lag is the DefaultOffset, each selector moves back whole, also within a subquery. See LooksBackOnDelayed.
 func (x Index) TrailingInputs(r *Rule, isSent func(Selector) bool) *Rule {
-	if !slices.ContainsFunc(r.Selectors, func(s Selector) bool { return x.trailOf(r, s.Matchers) > 0 }) {
+	if r.trails || !slices.ContainsFunc(r.Selectors, func(s Selector) bool { return x.trailOf(r, s.Matchers) > 0 }) {
 		return r
 	}
 	expr, err := parseExpr(r.Query)
 	if err != nil {
 		return r
 	}
-	isSubquery := func(node parser.Node) bool {
-		_, ok := node.(*parser.SubqueryExpr)
-		return ok
-	}
 	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) {
-		if s.Timestamp != nil || s.OriginalOffsetExpr != nil || slices.ContainsFunc(path, isSubquery) {
+		trail := x.trailOf(r, s.LabelMatchers)
+		if trail == 0 || s.Timestamp != nil || s.OriginalOffsetExpr != nil {
 			return
 		}
-		if trail := x.trailOf(r, s.LabelMatchers); trail > max(s.OriginalOffset, 0) && !isSent(Selector{Matchers: s.LabelMatchers}) {
+		isDelayed := x.isDelayed(s.LabelMatchers)
+		isCutShort := trail > max(s.OriginalOffset, 0) && !slices.ContainsFunc(path, isSubquery)
+		if !(isDelayed || isCutShort) || isSent(Selector{Matchers: s.LabelMatchers}) {
+			return
+		}
+		if isDelayed {
+			s.OriginalOffset += trail
+		} else {
 			endEarly(s, path, trail-s.OriginalOffset)
 		}
 	})
 	changed := *r
 	changed.Query = expr.String()
+	changed.trails = true
 	return &changed
+}
+
+// LooksBackOnDelayed reports whether an alerting rule needs TrailingInputs live too, since it reads more than the newest sample
+// of a series that the DefaultOffset puts behind it. Its author has allowed for no such lag: `rate(n[2m])` over a rule that
+// runs each minute would find one sample, and never fire.
+func (x Index) LooksBackOnDelayed(r *Rule) (looksBack bool) {
+	isBehind := func(s Selector) bool { return x.trailOf(r, s.Matchers) > 0 && x.isDelayed(s.Matchers) }
+	if !slices.ContainsFunc(r.Selectors, isBehind) {
+		return false
+	}
+	expr, err := parseExpr(r.Query)
+	if err != nil {
+		return false
+	}
+	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) {
+		isNewest := s.OriginalOffset == 0 && !slices.ContainsFunc(path, isWindow)
+		looksBack = looksBack || (!isNewest && isBehind(Selector{Matchers: s.LabelMatchers}))
+	})
+	return looksBack
+}
+
+// isDelayed reports whether a selector reads a rule that has the DefaultOffset.
+func (x Index) isDelayed(matchers []*labels.Matcher) bool {
+	return slices.ContainsFunc(x.selectionOf(matchers).rules, func(source *Rule) bool { return source.Group.Spec.delayed })
+}
+
+func isSubquery(node parser.Node) bool {
+	_, ok := node.(*parser.SubqueryExpr)
+	return ok
+}
+
+func isWindow(node parser.Node) bool {
+	_, isRange := node.(*parser.MatrixSelector)
+	return isRange || isSubquery(node)
 }
 
 // trailOf returns how far all rules that a selector of r reads run behind r. It is 0 if that is beyond the Lookback, since an

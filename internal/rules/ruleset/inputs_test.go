@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/level"
 )
 
 func compile(t *testing.T, rules string) *Group {
@@ -86,4 +88,28 @@ func TestAnAlertTrailsTheGroupsThatRunBehindIt(t *testing.T) {
 	}
 	const want = "rate(late[45s] offset 15s) + late offset 15s + late offset 1h + max_over_time(late[1m:]) + prompt + ancient + raw"
 	require.Equal(t, want, NewIndex(groups).TrailingInputs(groups[0].Rules[0], func(Selector) bool { return false }).Query)
+}
+
+func TestAnAlertReadsAGroupWithTheDefaultOffsetThatMuchEarlier(t *testing.T) {
+	specs, err := ParseFile([]byte(`groups:
+- name: reader
+  rules:
+  - {alert: A, expr: "rate(late[1m]) + late + late offset 1h + max_over_time(late[1m:]) + rate(raw[1m])"}
+  - {alert: Newest, expr: "late + rate(raw[1m])"}
+- {name: late, rules: [{record: late, expr: raw}]}`))
+	require.NoError(t, err)
+	var groups []*Group
+	for _, spec := range specs {
+		groups = append(groups, Compile(Namespace{}, spec.At(level.Grown), 0))
+	}
+	index, isSent := NewIndex(groups), func(Selector) bool { return false }
+	require.True(t, index.LooksBackOnDelayed(groups[0].Rules[0]))
+	require.False(t, index.LooksBackOnDelayed(groups[0].Rules[1]))
+
+	const want = "rate(late[1m] offset 15s) + late offset 15s + late offset 1h15s + max_over_time(late offset 15s[1m:]) + rate(raw[1m])"
+	trailing := index.TrailingInputs(groups[0].Rules[0], isSent)
+	require.Equal(t, want, trailing.Query)
+	require.Equal(t, want, index.TrailingInputs(trailing, isSent).Query, "a pending alert's check asks again")
+	_, err = parseExpr(want)
+	require.NoError(t, err)
 }
