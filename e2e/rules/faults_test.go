@@ -93,9 +93,8 @@ func TestNoFailureCostsAnEvaluationOrAnAlert(t *testing.T) {
 	goesOn := func(after string) {
 		t.Log("after", after)
 		setLevel(2)
-		now := rig.Now(1) // The groups run 15 s behind, so they are awaited together.
 		for g := range groups {
-			samples := awaitSampleAfter(c.Client, fmt.Sprint("b", g), now)
+			samples := awaitSample(c.Client, fmt.Sprint("b", g))
 			requireEvenlySpaced(t, samples, second)
 			for _, p := range samples {
 				require.InDelta(t, float64(p.T)/1000, p.F, 0.0001)

@@ -60,13 +60,9 @@ func samplesOf(c rig.Client, selector string) []promql.FPoint {
 }
 
 // awaitSample waits until a series has a sample from after the call.
-func awaitSample(c rig.Client, selector string) []promql.FPoint {
+func awaitSample(c rig.Client, selector string) (samples []promql.FPoint) {
 	c.T.Helper()
-	return awaitSampleAfter(c, selector, rig.Now(1))
-}
-
-func awaitSampleAfter(c rig.Client, selector string, now int64) (samples []promql.FPoint) {
-	c.T.Helper()
+	now := rig.Now(1)
 	rig.Until(c.T, fmt.Sprintf("%s has a new sample", selector), func() bool {
 		samples = samplesOf(c, selector)
 		return len(samples) > 0 && samples[len(samples)-1].T > now

@@ -63,7 +63,7 @@ func TestRulesGoOnAfterAnOutageThoughUpHasTooManySeriesForAGateway(t *testing.T)
 func TestRulesWaitForOneOfManyTargets(t *testing.T) {
 	for _, outage := range []time.Duration{80 * time.Second, 8 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
-			scenarioAt(t, level.Mended, `{record: n, expr: max(load)}`, func(t *testing.T, g *gateway) {
+			atEachLevel(t, `{record: n, expr: max(load)}`, func(t *testing.T, g *gateway) {
 				for _, pod := range []string{"a", "b", "c"} {
 					g.sendOfPod("up", pod, 1, -time.Minute, time.Hour)
 				}
@@ -71,7 +71,9 @@ func TestRulesWaitForOneOfManyTargets(t *testing.T) {
 				g.holdUpErrors(outage)
 				late := min(outage/2, 2*time.Minute) + 20*time.Second
 				g.heal(late)
-				require.Contains(t, g.state("n").Error, `waiting for the samples of {__name__="up"}`)
+				if g.Level() == level.Mended { // Later levels go on, and repair.
+					require.Contains(t, g.state("n").Error, `waiting for the samples of {__name__="up"}`)
+				}
 				g.sendLoad("held", 2, -late-40*time.Second, -late-20*time.Second)
 				g.sendLoad("held", 1, -late-20*time.Second, time.Hour)
 				g.send("up", 1, -late-outage, time.Hour)
