@@ -74,11 +74,11 @@ func (s *series) endsAfter(t int64) bool {
 
 type seriesByHash map[uint64]*series
 
-// add takes a stream's samples at the times of a grid. Of those with one time, the first of the highest revision stays.
-func (all seriesByHash) add(stream Stream, grid schedule.Grid) {
+// add takes a stream's samples at a unit's times. Of those with one time, the first of the highest revision stays.
+func (all seriesByHash) add(stream Stream, times Timetable) {
 	hash := stream.Metric.Hash()
 	put := func(t int64, added sample) {
-		if grid.Latest(t) != t {
+		if times.latest(t) != t {
 			return
 		}
 		if all[hash] == nil {
@@ -100,10 +100,14 @@ func (all seriesByHash) add(stream Stream, grid schedule.Grid) {
 
 // results is what a unit gives now for some of its times.
 type results struct {
-	span   schedule.Span
-	series seriesByHash
-	failed map[int64]bool // such a time keeps what it has
+	span      schedule.Span
+	timetable Timetable
+	series    seriesByHash
+	failed    map[int64]bool // such a time keeps what it has
 }
+
+// next returns the time that follows the results.
+func (r *results) next() int64 { return r.timetable.after(r.span.Last()) }
 
 // revisionsOf returns what must be written for queries to show the results. stored begins one time before them.
 // isOwn is asked before a series that the results lack is ended.
@@ -133,7 +137,7 @@ func (r *results) revisionsOf(stored seriesByHash, isOwn func(s *series, at int6
 // revise returns the revisions of one series. Either wanted or stored may be nil.
 func (r *results) revise(lset labels.Labels, wanted, stored *series) []Stream {
 	byRevision := map[int]Stream{}
-	wasLive := stored.hasValueAt(r.span.At(-1))
+	wasLive := stored.hasValueAt(r.timetable.latest(r.span.First - 1))
 	for i := range r.span.N {
 		t := r.span.At(i)
 		if r.failed[t] {
@@ -163,12 +167,15 @@ func (r *results) revise(lset labels.Labels, wanted, stored *series) []Stream {
 	return slices.Collect(maps.Values(byRevision))
 }
 
-// endsOfAdded returns a stale marker at the next time for each series of the last result that has nothing stored there.
-// Live evaluation did not know that series, so it writes none.
+// endsOfAdded returns a stale marker at the next time for each series of the last result that has nothing stored there, if live
+// evaluation may not have known the series and so writes none. One that it has written does not count: the time after the newest
+// has nothing stored yet, so each pass would make the next time due, for ever.
 func (r *results) endsOfAdded(stored seriesByHash) (ends []Stream) {
-	next := r.span.At(r.span.N)
+	next := r.next()
 	for hash, s := range r.series {
-		if _, goesOn := stored[hash].at(next); s.hasValueAt(r.span.Last()) && !goesOn {
+		last, isStored := stored[hash].at(r.span.Last())
+		isKnown := isStored && last.revision == 0 && !last.isMarker()
+		if _, goesOn := stored[hash].at(next); s.hasValueAt(r.span.Last()) && !isKnown && !goesOn {
 			marker := promql.Series{Metric: s.labels, Floats: []promql.FPoint{{T: next, F: staleMarker().f}}}
 			ends = append(ends, Stream{Series: marker, Revision: 1})
 		}

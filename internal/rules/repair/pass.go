@@ -24,6 +24,7 @@ type Pass struct {
 	Cluster   Cluster
 	Evaluator eval.Evaluator
 	Unit      *Unit
+	Timetable Timetable
 	Times     Stretch // whose results must all be stored
 	// Stored is the time up to which the unit has stored its results, or 0 if another text has taken over after Times.
 	Stored   int64
@@ -65,7 +66,7 @@ func (p Pass) Run(ctx context.Context) (Outcome, error) {
 	}
 	// The revisions are numbered before the rule is evaluated. So if this gateway is paused, and another stores a newer result,
 	// the older one conflicts with that instead of replacing it.
-	stored, err := p.read(ctx, p.Unit.output(), Stretch{span.At(-1), span.At(span.N)})
+	stored, err := p.read(ctx, p.Unit.output(), Stretch{p.Timetable.latest(span.First - 1), p.Timetable.after(span.Last())})
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -79,7 +80,7 @@ func (p Pass) Run(ctx context.Context) (Outcome, error) {
 	}
 	done := Outcome{Until: min(results.span.At(results.span.N)-1, p.Times.To), Steps: results.span.N}
 	if ends := results.endsOfAdded(stored); len(ends) > 0 {
-		next := results.span.At(results.span.N)
+		next := results.next()
 		done.Also = Stretch{next, next}
 		if p.Times.To < next && next <= p.Stored { // Or `topk(1, load)` would show two series there until the next pass.
 			revisions = append(revisions, ends...)
@@ -93,7 +94,7 @@ func (p Pass) Run(ctx context.Context) (Outcome, error) {
 
 // evaluate may stop before the end of the span. Of two twins that give one series, the first counts.
 func (p Pass) evaluate(ctx context.Context, span schedule.Span) (*results, error) {
-	all := &results{span: span, series: seriesByHash{}, failed: map[int64]bool{}}
+	all := &results{span: span, timetable: p.Timetable, series: seriesByHash{}, failed: map[int64]bool{}}
 	for _, r := range p.Unit.Rules {
 		rule, adjust := p.Unit.prepare(r)
 		e := p.Evaluator
@@ -109,7 +110,7 @@ func (p Pass) evaluate(ctx context.Context, span schedule.Span) (*results, error
 		}
 		all.span.N = res.Steps
 		for _, s := range res.Output.Samples {
-			all.series.add(Stream{Series: s}, p.Unit.grid)
+			all.series.add(Stream{Series: s}, p.Timetable)
 		}
 		for _, at := range res.FailedAt {
 			all.failed[at] = true
@@ -124,7 +125,7 @@ func (p Pass) read(ctx context.Context, selector []*labels.Matcher, in Stretch) 
 	stored := seriesByHash{}
 	for _, s := range streams {
 		if p.Unit.mayOwn(s.Metric) {
-			stored.add(s, p.Unit.grid)
+			stored.add(s, p.Timetable)
 		}
 	}
 	return stored, err

@@ -303,3 +303,16 @@ func TestAnOwnerThatIsPausedInAPassUndoesNoLaterRepair(t *testing.T) {
 		require.True(t, g.isLive("min_over_time(n[1h]) == 3"))
 	})
 }
+
+func TestARepairThatReachesThePresentEnds(t *testing.T) {
+	scenario(t, `{record: n, expr: count(load)}, {record: twice, expr: 2 * n}`, func(t *testing.T, g *gateway) {
+		g.sendLoad("prompt", 1, -time.Minute, time.Hour)
+		time.Sleep(time.Minute)
+		g.sendLoad("late", 1, -2*time.Minute, time.Hour)
+		time.Sleep(time.Minute)
+		require.True(t, g.isLive("min_over_time(twice[1h]) == 4"))
+		before := g.repairQueries()
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, before, g.repairQueries())
+	})
+}

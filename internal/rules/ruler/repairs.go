@@ -156,6 +156,7 @@ func (r *round) planPass(current *repair.Unit, w *watching) *repairPass {
 		return nil
 	}
 	for state := r.next.Rules[id]; !state.Repair.Due.IsEmpty(); {
+		state.Repair = r.withoutSkipped(current, state) // An edit may have come since the last look.
 		times, text, ok := state.Repair.Next()
 		if !ok {
 			times = state.Repair.Due
@@ -197,6 +198,7 @@ func (r *round) newPass(current, u *repair.Unit, times repair.Stretch, w *watchi
 	if r.next.Rules[p.id].Repair.InLatestEra(times) {
 		p.Stored = stored
 	}
+	p.Timetable = r.next.Rules[p.id].Repair.Timetable(u, func(text uint64) *repair.Unit { return r.earlierUnit(p.id, text) })
 	p.Cursor = r.next.Rules[p.id].Repair.Cursor
 	p.Latest.Series = eval.SeriesSet{}
 	series := 0
