@@ -65,3 +65,47 @@ func TestKnownAFormerOwnersRevisionCanComeAfterTheValueIsRightAgain(t *testing.T
 		knownbug.Open(t, "delayed-revision-stays", wrong)
 	})
 }
+
+func TestKnownAnEditOfItsTwinsEndsTheRepairOfARulesEarlierTimes(t *testing.T) {
+	const rule, twin = `{record: n, expr: count(load)}`, `{record: n, expr: errors}`
+	for name, texts := range map[string][2]string{
+		"added":     {rule, twin + ", " + rule},
+		"removed":   {twin + ", " + rule, rule},
+		"reordered": {twin + ", " + rule, rule + ", " + twin},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, texts[0], func(t *testing.T, g *gateway) {
+				g.sendLoad("prompt", 1, -time.Minute, time.Hour)
+				time.Sleep(time.Minute)
+				g.load(groupOf("g", texts[1]))
+				time.Sleep(time.Minute)
+				g.sendLoad("late", 1, -3*time.Minute, time.Hour)
+				time.Sleep(time.Minute)
+				require.True(t, g.isLive("min_over_time(n[110s]) == 2"), "the times after the edit")
+				var stale error
+				if !g.isLive("min_over_time(n[1h]) == 2") {
+					stale = errors.New("the times before the edit lack the late series")
+				}
+				knownbug.Open(t, "edit-of-twins-ends-repair", stale)
+			})
+		})
+	}
+}
+
+func TestKnownARepairReplacesASendersSampleWhereTheRuleHadNoResult(t *testing.T) {
+	scenario(t, `{record: n, expr: sum(errors)}`, func(t *testing.T, g *gateway) {
+		rule, _ := g.rule("n")
+		sent := promql.FPoint{T: rule.Group.Grid.After(time.Now().Add(time.Minute).UnixMilli()), F: 9}
+		_, err := g.store(promql.Series{Metric: labels.FromStrings("__name__", "n"), Floats: []promql.FPoint{sent}})
+		require.NoError(t, err)
+		time.Sleep(2 * time.Minute)
+		g.send("errors", 1, -3*time.Minute, time.Hour)
+		time.Sleep(time.Minute)
+		require.Len(t, g.samples("n{}"), 18)
+		var replaced error
+		if !g.isLive("max_over_time(n[1h]) == 9") {
+			replaced = errors.New("the sender's sample is hidden")
+		}
+		knownbug.Open(t, "repair-replaces-senders-sample", replaced)
+	})
+}
