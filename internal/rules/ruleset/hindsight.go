@@ -55,7 +55,7 @@ func (x Index) TrailingInputs(r *Rule, isSent func(Selector) bool) *Rule {
 		}
 		isDelayed := x.isDelayed(s.LabelMatchers)
 		isCutShort := trail > max(s.OriginalOffset, 0) && !slices.ContainsFunc(path, isSubquery)
-		if !(isDelayed || isCutShort) || isSent(Selector{Matchers: s.LabelMatchers}) {
+		if (!isDelayed && !isCutShort) || isSent(Selector{Matchers: s.LabelMatchers}) {
 			return
 		}
 		if isDelayed {
