@@ -2,6 +2,9 @@ package operate
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -55,6 +58,32 @@ func TestALinkShowsOnlyItsOwnTenantsAnswer(t *testing.T) {
 		b.await("#answer", maker+"0")
 		b.openAs(c, "bank", link)
 		b.await("#answer", `does not open the tenant "`+maker+`"`)
+	}
+}
+
+func TestALinkShowsNoOtherTenantsAnswerBehindAProxyThatSetsTheTenant(t *testing.T) {
+	rig.Parallel(t)
+	b, c := newBrowser(t), threeTenants(t)
+	gateway, err := url.Parse(c.URL)
+	require.NoError(t, err)
+
+	// An empty header is the same as none.
+	for header, own := range map[string]string{"shop": "shop", "": "anonymous"} {
+		proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(gateway)
+			r.Out.Header.Set("Authorization", "Bearer root")
+			r.Out.Header.Set("X-Scope-OrgID", header)
+		}})
+		t.Cleanup(proxy.Close)
+
+		b.open(proxy.URL + "/#query=m&tenant=bank")
+		b.awaitScript(`document.querySelector("#answer .about, #answer .error")`)
+		require.NotContains(t, b.text("#answer"), own+"0")
+		require.Contains(t, b.text("#answer"), `was sent for the tenant "bank"`)
+
+		b.open(proxy.URL + "/#query=m")
+		b.await("#answer", own+"0")
+		b.await("#answer .about", "tenant "+own+",")
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	WithExpired = "with_expired=true"
 
 	pinParameter = "pinned_tenants="
+	// meantParameter is the status page's copy of its TenantHeader, which a proxy may replace.
+	meantParameter = "meant_tenants"
 )
 
 // PinTenants returns a parameter for the URLs of a command's requests. A gateway refuses one that is for any other scope, as when
@@ -72,6 +74,9 @@ func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Requ
 			return r, forbidden("the command is now for other tenants than when it began, since its token or the default tenant has changed. " +
 				"Name the right ones with --tenant")
 		}
+		if refused := g.checkMeant(r, tenants); refused != nil {
+			return r, refused
+		}
 		ctx := tenant.With(r.Context(), tenants)
 		if hasParameter(r.URL, WithExpired) && g.isAdminOf(r, names) {
 			ctx = tenant.WithExpired(ctx)
@@ -82,6 +87,28 @@ func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Requ
 		return r, forbidden("this route is about the whole cluster, so X-Scope-OrgID may name only the default tenant")
 	}
 	return r, nil
+}
+
+// checkMeant refuses a request that a proxy has given other tenants. The page would show shop's answer under bank's name.
+func (g *guard) checkMeant(r *http.Request, tenants tenant.Scope) *failure {
+	if !strings.Contains(r.URL.RawQuery, meantParameter) { // Most requests need no parsing.
+		return nil
+	}
+	names, err := namedTenants(http.Header{TenantHeader: r.URL.Query()[meantParameter]})
+	if err != nil {
+		return new(classify(err))
+	}
+	if names == nil {
+		return nil
+	}
+	meant, err := g.scopeOf(names, r)
+	if err != nil {
+		return new(classify(err))
+	}
+	if meant != tenants {
+		return forbidden("this request was sent for the tenant %q, but a proxy has changed its X-Scope-OrgID", strings.Join(names, "|"))
+	}
+	return nil
 }
 
 // isAdminOf takes no names for a request that is bound to none.

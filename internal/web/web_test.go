@@ -104,7 +104,7 @@ func TestPageShowsAHalfPushAndKeepsTextAsText(t *testing.T) {
 	require.Equal(t, 170, strings.Count(page, `class="cell behind"`))
 	require.Equal(t, 1, strings.Count(page, `class="cell down"`))
 	require.Equal(t, 2, strings.Count(page, `class="cell unknown"`))
-	for _, want := range []string{"<code>sum(up)</code>", "plan version 7", "still warming", "Graph of 1 series, from 0 to 1.0", "width: 40%", "budget is full"} {
+	for _, want := range []string{"<code>sum(up)</code>", "plan version 7", "still warming", "Graph of 1 series, from 0 to 1.0", "<canvas", "width: 40%", "budget is full"} {
 		require.Contains(t, page, want)
 	}
 	for _, place := range []string{"summary", "dashboard", "miss", "change", "costly", "asker", "error", "metric", `label="`} {

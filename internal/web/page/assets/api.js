@@ -57,7 +57,11 @@ const headersFor = (tenant) => (tenant ? { "X-Scope-OrgID": tenant.replace(/[^ -
  */
 async function call(path, init) {
   // location.origin leaves out a user and password, which fetch would refuse.
-  const response = await fetch(new URL(`api/v1/${path}`, location.origin + location.pathname), init).catch((err) => {
+  const url = new URL(`api/v1/${path}`, location.origin + location.pathname);
+  // A proxy may replace the header. The gateway then refuses, rather than answer for another tenant.
+  const tenant = new Headers(init?.headers).get("X-Scope-OrgID");
+  if (tenant) url.searchParams.set("meant_tenants", tenant);
+  const response = await fetch(url, init).catch((err) => {
     throw err instanceof TypeError ? new Error("The gateway does not answer.") : err;
   });
   if (response.ok) return response.json();
