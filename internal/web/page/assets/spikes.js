@@ -56,7 +56,8 @@ function addSpikes(line, lows, highs) {
 /** @param {Graph} graph @param {Window} window @param {AbortSignal} signal @returns {Promise<string>} what it found */
 async function search(graph, window, signal) {
   const { lines } = graph;
-  if (new Set(lines.map(keyOf)).size < lines.length) throw new Error("some series differ only in their metric's name");
+  const drawn = new Set(lines.map(keyOf));
+  if (drawn.size < lines.length) throw new Error("some series differ only in their metric's name");
   const [lows, highs] = await Promise.all(["min_over_time", "max_over_time"].map((func) => extremes(func, window, graph, signal)));
   signal.throwIfAborted();
   for (const line of lines) addSpikes(line, lows.get(keyOf(line)) ?? [], highs.get(keyOf(line)) ?? []);
@@ -64,9 +65,14 @@ async function search(graph, window, signal) {
   const rest = unseen > 0 ? ` For ${unseen} of the series that is not known.` : "";
   const isInfinite = [...lows.values(), ...highs.values()].some((values) => values.includes(Infinity) || values.includes(-Infinity));
   const infinite = isInfinite ? " Some samples are infinite, and have no stroke." : "";
-  if (lines.every((line) => line.spikes.size === 0)) return unseen === lines.length ? "" : `${infinite || "No spike lies between the steps."}${rest}`;
+  const isCutOff = lines.length >= graph.limit; // The extremes may then be of other series.
+  const undrawn = isCutOff ? 0 : [...highs.keys()].filter((key) => !drawn.has(key)).length;
+  const missing = undrawn > 0 ? ` The graph lacks ${undrawn} series whose samples all lie between steps. Choose a shorter step.` : "";
+  if (lines.every((line) => line.spikes.size === 0)) {
+    return unseen === lines.length ? missing : `${infinite + missing || "No spike lies between the steps."}${rest}`;
+  }
   graph.refresh();
-  return `Upright strokes reach the extremes between steps.${infinite}${rest}`;
+  return `Upright strokes reach the extremes between steps.${infinite}${missing}${rest}`;
 }
 
 /**
