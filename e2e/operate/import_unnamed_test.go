@@ -171,8 +171,8 @@ func TestAWriteThatOutlastsItsLeaseIsRefused(t *testing.T) {
 	requireCounts(c.Client, end, 10, 10, 10)
 }
 
-// A write with no holder stands for one whose gateway has stalled after checking the lease. The command gets no reply to it.
-func TestKnownAGatewayThatStallsLetsAWriteOutlastItsLease(t *testing.T) {
+// A write with no holder stands for one that has stalled in a gateway of 0.5.0, which takes no ticket. The command gets no reply to it.
+func TestALoadReportsAWriteThatHasOutlastedItsLease(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
 	first := losingItsLease(c.Client, unnamedBlock(t, end, 8*second), func(r *http.Request) {
@@ -185,7 +185,7 @@ func TestKnownAGatewayThatStallsLetsAWriteOutlastItsLease(t *testing.T) {
 	out := first.Run("import", unnamedBlock(t, end, second))
 	require.Equal(t, 1, out.Code, out.Err)
 	require.Contains(t, out.Err, "so both now count")
-	knownbug.Open(t, "lost-lease-doubles-in-silence", doubling(c.Client, end))
+	require.Error(t, doubling(c.Client, end))
 }
 
 // The other replica's remote write arrives after the import has chosen its stream.

@@ -68,7 +68,7 @@ type Config struct {
 	Retention func(context.Context) time.Duration
 	// MayWrite refuses the writes of a tenant that is over its rate, before their bodies are read. It may be nil.
 	MayWrite func(context.Context) error
-	// ConfirmLease refuses the write of a load that has lost its lease, after its body is read. It may be nil.
+	// ConfirmLease is route.Lease.Confirm for the lease of a load. It may be nil.
 	ConfirmLease func(ctx context.Context, holder string) error
 	// Running is where queries are listed while they run. By default nobody can see it.
 	Running *running.Table

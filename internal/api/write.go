@@ -87,7 +87,8 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		ctx, err = s.mayWrite(ctx)
 	}
 	if err == nil {
-		written, err = s.receiver.WriteFrom(ctx, format, remoteBody{s.bodyOf(r, from), w}, from)
+		from.Lease = s.leaseOf(r, from)
+		written, err = s.receiver.WriteFrom(ctx, format, remoteBody{r.Body, w}, from)
 	}
 	if format.Version == remotewrite.V2 {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))

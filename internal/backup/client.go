@@ -79,6 +79,9 @@ func (r reply) err() error {
 		failure.Error = fmt.Sprintf("%.500s", bytes.TrimSpace(r.body))
 	}
 	kind := fault.KindOther
+	if strings.HasPrefix(failure.Error, route.ErrSlowLoad.Error()) {
+		return fault.Refused("the gateway answered %d: %w", r.status, route.ErrSlowLoad)
+	}
 	switch why, full := strings.CutPrefix(failure.Error, route.ErrSeriesLimit.Error()); {
 	case full: // until loaded series retire
 		return fault.Refused("the gateway answered %d: %w%s", r.status, route.ErrSeriesLimit, why)

@@ -36,6 +36,7 @@ func (l *loader) tryUnderLease(ctx context.Context, holder string, do func(conte
 		return err
 	}
 	l.holder = holder
+	l.hasAbandonedWrite.Store(false)
 	defer func() { l.holder = "" }()
 	held, end := context.WithCancelCause(ctx)
 	var renewing sync.WaitGroup
@@ -52,6 +53,9 @@ func (l *loader) tryUnderLease(ctx context.Context, holder string, do func(conte
 	}
 	end(nil)
 	renewing.Wait()
+	if l.hasAbandonedWrite.Load() { // The lease must run out instead, which it does after that write's tickets.
+		return err
+	}
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/prompb"
@@ -97,6 +98,8 @@ type loader struct {
 	// isOwnBackup says that it restores a backup of this very cluster.
 	isOwnBackup bool
 	isUncounted bool // in Progress
+	// hasAbandonedWrite says that a write under the lease has not been answered, and may yet be stored.
+	hasAbandonedWrite atomic.Bool
 
 	mu     sync.Mutex
 	result Loaded
@@ -249,6 +252,7 @@ func (w *lane) sendSamples() error {
 
 // send writes the series between the first of marks and the last. At the series limit it sends them in halves, down to
 // one that waits for room: a request that is sent again keeps its stored series from retiring, so it may never fit.
+// It also halves a request that is too slow for its ticket.
 func (w *lane) send(marks []mark) error {
 	from, to := marks[0], marks[len(marks)-1]
 	w.one = w.one[:0]
@@ -256,7 +260,9 @@ func (w *lane) send(marks []mark) error {
 		w.one = appendField(w.one, requestSymbols, []byte(symbol))
 	}
 	w.one = append(w.one, w.encoded[from.encoded:to.encoded]...)
-	divide := func(err error) bool { return len(marks) > 2 && errors.Is(err, route.ErrSeriesLimit) }
+	divide := func(err error) bool {
+		return len(marks) > 2 && (errors.Is(err, route.ErrSeriesLimit) || errors.Is(err, route.ErrSlowLoad))
+	}
 	r, err := w.callUnless(w.ctx, divide, w.path+"&holder="+w.holder, writeV2, s2.EncodeSnappy(nil, w.one))
 	if divide(err) {
 		if err := w.send(marks[:len(marks)/2+1]); err != nil {
@@ -264,6 +270,7 @@ func (w *lane) send(marks []mark) error {
 		}
 		return w.send(marks[len(marks)/2:])
 	} else if err != nil {
+		w.hasAbandonedWrite.Store(true)
 		return err
 	}
 	outcome, err := w.account(r, w.times[from.times:to.times])

@@ -11,7 +11,6 @@ A load that has begun again also reports any stream that has both its own sample
 
 **Cost.** One read of shard 0's registers for each write of a load under a lease. Not measured.
 
-**Still open.** A gateway that takes over 7.5 s from that check to storing the write, while the load cannot renew either, still lets it through. The command says so if the samples have landed by its last comparison.
-Closing that needs every shard to know the lease, which was not tried.
+**Later.** A gateway that took over 7.5 s from that check to storing the write still let it through. [Tickets](../unnamed-loads-tickets.md) closed that.
 
-**Tests.** `TestAWriteThatOutlastsItsLeaseIsRefused`, `TestKnownAGatewayThatStallsLetsAWriteOutlastItsLease`.
+**Tests.** `TestAWriteThatOutlastsItsLeaseIsRefused`, `TestNoWriteOutlastsItsLeaseWhereverItStalls`, `TestALoadReportsAWriteThatHasOutlastedItsLease`.

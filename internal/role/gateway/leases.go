@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 const (
@@ -56,14 +57,14 @@ func (l loadLeases) serve(r *http.Request, step lease.Step) (granted bool, err e
 	return l.apply(ctx, step, own)
 }
 
-// confirm refuses a write whose load has lost its lease. Otherwise the write has at least half a lease.Term in which to be stored.
+// confirm refuses a write whose load has lost its lease. Otherwise the lease lasts for at least route.LeaseMargin.
 func (l loadLeases) confirm(ctx context.Context, holder string) error {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	table, _, err := l.read(ctx)
 	i := slices.IndexFunc(table, func(own lease.Lease) bool { return own.Holder == holder })
 	isHeld := i >= 0
-	if isHeld && l.now().Sub(table[i].Renewed) > lease.Term/2 {
+	if isHeld && l.now().Sub(table[i].Renewed) > lease.Term-route.LeaseMargin {
 		isHeld, err = l.apply(ctx, lease.Renew, table[i])
 	}
 	if err == nil && !isHeld {

@@ -220,7 +220,7 @@ func (r *rig) commit(e batch.Entry) {
 	r.eventually("it is applied in time", func() bool {
 		out = r.send(batch.Frame{e})[0]
 		commitTimedOut := strings.Contains(out.Cause, "waiting for one of its replicas")
-		return out.Cause != causeExpired && !commitTimedOut
+		return out.Cause != batch.TicketExpired && !commitTimedOut
 	})
 	require.Equal(r.tb, batch.Committed, out.Status, out.Cause)
 }

@@ -9,8 +9,6 @@ import (
 
 // A ticket is a reading of this process's clock, plus a random number that no other process has.
 
-const causeExpired = "the entry was too long on its way"
-
 // giveTicket serves batch.TicketMethod.
 func (h *Host) giveTicket(context.Context, []byte) ([]byte, error) {
 	return binary.AppendUvarint(nil, h.ticketBase+uint64(h.now())), nil

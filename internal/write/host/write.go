@@ -140,7 +140,7 @@ func (h *Host) submit(calls []*call) {
 				} else if h.renamedLocked(w) {
 					h.resolveLocked(w, batch.Refused, causeRenamed)
 				} else if h.expired(e) {
-					h.resolveLocked(w, batch.Refused, causeExpired)
+					h.resolveLocked(w, batch.Refused, batch.TicketExpired)
 				} else {
 					n.Submit(e.Shard, e.Data, w)
 				}

@@ -70,6 +70,7 @@ type call struct {
 type delivery struct {
 	*Writer
 	round   *writeBatch
+	lease   *Lease   // if the round is a load's that has one
 	cancels []func() // of its calls
 	replied chan struct{}
 	fenced  bool // some parcel has, since the last send
@@ -83,7 +84,7 @@ type delivery struct {
 // deliver sends a round's entries until every request has been given back.
 func (w *Writer) deliver(r *writeBatch, phased bool) {
 	defer r.end()
-	d := &delivery{Writer: w, round: r, replied: make(chan struct{}, 1), slow: r.anyOne}
+	d := &delivery{Writer: w, round: r, replied: make(chan struct{}, 1), lease: r.parts[0].lease, slow: r.anyOne}
 	defer func() {
 		for _, cancel := range d.cancels {
 			cancel()
@@ -166,6 +167,10 @@ func (d *delivery) send(phased bool) <-chan struct{} {
 	d.inFlight += len(calls)
 	d.mu.Unlock()
 	for _, c := range calls {
+		if d.lease != nil {
+			d.cancels = append(d.cancels, d.startLeased(c))
+			continue
+		}
 		d.cancels = append(d.cancels, d.carry(c.to, c.via, phased, d.frame(c.shards), func(reply []byte, err error) { d.arrive(c, reply, err) }))
 	}
 	return changed
@@ -272,6 +277,10 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:
 		return fmt.Errorf("it does not lead shard %d", id)
+	}
+	if d.lease != nil && o.Cause == batch.TicketExpired {
+		d.round.refuseSlowLoad()
+		return nil
 	}
 	return fmt.Errorf("refused: %s", o.Cause)
 }

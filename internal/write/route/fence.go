@@ -120,7 +120,7 @@ func (r *writeBatch) mayPass(id cluster.ShardID, age time.Duration, now time.Tim
 
 var errBarredTogether = errors.New("a deletion bars one of the requests of a round")
 
-// exchangeAlone sends the request again in a round of its own, under the fences that it began with. So it is judged by its own
+// exchangeAlone sends the request in a round of its own, under the fences that it began with. So it is judged by its own
 // series and its own age.
 func (r *Request) exchangeAlone() error {
 	r.parts = 1

@@ -39,6 +39,8 @@ type Origin struct {
 	History bool
 	// Notes is the claim of each float of a restore, if those are no samples.
 	Notes *batch.Claim
+	// Lease is set for a load whose samples must not be stored once it has lost that lease.
+	Lease *Lease
 }
 
 // From names the request's sender. It must come before Resolve.
@@ -46,6 +48,7 @@ func (r *Request) From(o Origin) {
 	r.keepLabel = o.KeepLabel
 	r.history = o.History
 	r.notes = o.Notes
+	r.lease = o.Lease
 	r.replicaName = batch.JoinNames(o.Pair, o.Replica)
 }
 
