@@ -22,7 +22,7 @@ All runs had real processes, on four cores of a crowded machine.
 After the fix below, both recorders rolled once more with another seed: 75 and 76 faults, 12,127 and 9,065 answers, and no violation. In that run, faults came so close together that one recording rule
 waited for its senders for the last three minutes. The run ended 17 s after the last fault, so it does not show that rule catching up.
 A last run had the third run's seed, and deletions that remember their metrics: 89 faults, 15,548 answers, no violation, and 0.5.0 opened every folder. But there the same rule waited for six minutes,
-from a stop of everything among mixed releases until the end. Whether that wait ends is not known. So only the small clusters below show that the repair now comes.
+from a stop of everything among mixed releases until the end. [That wait ends, but late](bugs/ended-series-hold-up-recording.md). So only the small clusters below show that the repair now comes.
 
 ## A paused primary could replace a head
 
