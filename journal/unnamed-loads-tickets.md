@@ -27,9 +27,13 @@ Two things showed only while building it.
 - A load that failed or was interrupted released its lease at once, with writes still on their way. No ticket bounds that. It now lets the lease run out if it has abandoned a write.
 
 **Checked** on the simulated clock, with nodes that are fakes: 343 combinations of stalls from 0 to 20 s, in the confirmation, before the ticket and after it. None stores anything after the lease's end.
+Without the ticket, or without the check after it, that test fails.
+By hand, a real gateway was paused 2 to 80 ms after an import's first write, until the other replica's import had ended. All four runs showed exactly one replica's 1.2 million samples.
+Those pauses may have missed the short time between check and send, and were not tried on the old code.
 The old known test removed `holder` from a write, so no fix could have changed its result. It stays as the test of the command's report.
 
-**Cost.** One more round trip for each frame. The speed of a large load was not measured. Tickets are not relayed, so a load waits while its gateway reaches a primary only through another node.
+**Cost.** One more round trip for each frame. On three nodes of one busy machine, three imports of 4 million samples took 0.87 to 1.03 s with tickets, and three with a replica's name 1.04 to 1.15 s. No slow link was measured.
+Tickets are not relayed, so a load waits while its gateway reaches a primary only through another node.
 A gateway of 0.5.0 takes no tickets. A command of 0.5.0 halves no slow write, and releases its lease when it is interrupted.
 
 ## The last three hours
