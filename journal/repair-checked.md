@@ -1,7 +1,7 @@
 # The repair of recorded samples and the default offset, checked
 
 The model that tested had written none of this code. It tried to get a wrong, lost or revived recorded sample, or a false or missed page, through [the repair](repair.md), the default offset and [edits' times](edits-have-times.md).
-It found missed and false pages, two kinds of wrong samples and a repair that never ended, all now fixed. Two ways in which a repair goes wrong stay open.
+It found missed and false pages, two kinds of wrong samples and a repair that never ended, all now fixed. Two ways in which a repair goes wrong stay open, and so does a false page in a simulation.
 
 ## What was promised, and how it was tried
 
@@ -19,7 +19,7 @@ At each such time the stored samples, the instant selector and the default path 
 | Deleting or expiring inputs changes none, and no deleted result returns | Deletions of an input, of one series of a result and of a stretch of one. Late samples before and after a restart of everything. A tenant's retention was lowered into a rule's window | No change, and none returned. Rules that lost nothing were repaired |
 | A repair replaces nothing that a sender wrote | Samples at the rule's own times | [broken where the rule had no result](#left-open) |
 | A quota holds up no repair | Four revisions of 40 series, at 86 of 100 series | right |
-| No false or missed page | A real Alertmanager beside the first trial, with alerts in the recording group and in another | None. In two of three runs one firing came twice, once seen with its true times, as the manual allows |
+| No false or missed page | A real Alertmanager beside the first trial, with alerts in the recording group and in another | None. In three of five runs a true firing came twice. The one that was traced had its true times, as the manual allows |
 
 ## The default offset cut other groups' windows short
 
@@ -63,6 +63,8 @@ That was a gap of its own, since such times were barred only at the next look. T
 
 - **Twins.** Their repair's state is with the first of them, and earlier texts are found by its ID. An edit that changes which is first loses both. The state would have to move with the metric.
 - **A sender's sample where the rule had no result.** The first evaluation wrote nothing there, so it met no conflict, and nothing says later whose the sample is. It takes the very millisecond, as in a restore from a cluster with the same rules.
+- **A false page after a collector's gateway is killed.** `TestACollectorsGatewayThatIsKilledCostsNoPage` fails in 3 of 25 seeds, before these fixes as after. In seed 24 a load of 22 s fired an alert with `for: 30s` on its recorded copy, a minute after the gateway was back.
+  In seed 20 a true firing was sent a second time, dated 5 s too early. The cause was not traced. A replay that passes a hole which a retry has yet to fill would explain it.
 
 The manual excepts backfilled samples from repair, and that showed twice. A backfill read results that its own earlier writes had just made due, so 15 of its times stayed wrong. And it gave a rule with a negative offset no samples, which was not traced.
 
