@@ -14,6 +14,7 @@ Models that tested the fixes left these. None has a test yet.
 | A roll may still wait for summaries that never answered. | 1 of 3 nodes had restarted after 120 s, once, on a crowded machine. |
 | Retries for many stuck shards may hold up writes to a sound one for longer than 7.5 s. | Up to 9 s with 32 such shards, in one run. None failed. |
 | One push of many extra series on a steady target may pass its quota. | Once, 160 under a quota of 110. |
+| At level 2, a rule may record a value from before its sender's backlog, after a second outage. | [2 of 28 runs in one batch](bugs/turn-passes-unsent.md#still-open), on saturated cores. |
 | While 0.5.0 and its successor run together, a later text may evaluate a few seconds before its edit, even though the group had an owner. | 1 of 17 runs, just after an outage. Which release evaluated it is not known. |
 
 Four leads about rules have been followed:
@@ -23,4 +24,4 @@ Four leads about rules have been followed:
 | A firing was lost to undone edits. | [Each edit now has a time](edits-have-times.md), and the simulation undoes edits under faults. |
 | False pages from another group's recorded series. | [Real, and fixed](bugs/alert-sees-ahead-of-its-source.md). |
 | False pages when a collector's gateway is killed twice. | [One cause is fixed](bugs/second-kill-is-no-silence.md). The suspected one did not show. |
-| Pages and samples were lost while 0.4.0 and 0.5.0 were mixed. | Still open for pages. `TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed` (e2e/upgrade, with `-previous`) lost no sample with 0.5.0 and its successor. With ten clusters on four cores, 16 of 20 runs passed, one never saw a firing from the start of an outage, and three were cut off, two of them while waiting for a firing. Such a firing may have been joined to the one before it, or lost. CI leaves the test out until that is known. |
+| Pages and samples were lost while 0.4.0 and 0.5.0 were mixed. | That pair was not tried. With 0.5.0 and its successor, [pages were lost, by two faults that both had](bugs/turn-passes-unsent.md). |

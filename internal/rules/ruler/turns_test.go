@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/suite"
 )
@@ -196,4 +198,67 @@ func TestANewOwnerRepeatsNoShortFiringThatWasSentAsItFired(t *testing.T) {
 	}
 	require.EqualValues(t, 1500, noticedAfterResuming(1500))
 	require.EqualValues(t, 9000, noticedAfterResuming(3000), "this one was found only by the round that ended it")
+}
+
+// After an outage a rule makes up 4 times, and then the rest. The firing that the first round finds is not sent before the second ends.
+func TestAMissedFiringKeepsItsTurnIfTheNextRoundFindsALaterOne(t *testing.T) {
+	for name, values := range map[string][]float64{"it has ended": {0, 2, 0, 0, 0, 0, 2}, "it still fires": {0, 2, 2, 0, 0, 0, 2}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, `{alert: High, expr: errors > 1}`, func(t *testing.T, g *gateway) {
+				const each = 30 * time.Second
+				for i, v := range values {
+					g.send("errors", v, time.Duration(i)*each, time.Duration(i+1)*each)
+				}
+				g.send("errors", 2, time.Duration(len(values))*each, time.Hour)
+				time.Sleep(each)
+				g.inflict(faults{nodesDown: true}, 3*time.Minute)
+				for !g.isLive("count_over_time(ALERTS[10s])") {
+					g.inflict(faults{alertmanagerDown: true}, 100*time.Millisecond)
+				}
+				g.heal(2 * time.Minute)
+				require.Equal(t, []bool{false}, g.requireEachFiring("High"))
+			})
+		})
+	}
+}
+
+// fireWhileSavesAreSlow lets the alert Brief fire for one second in each period.
+func (g *gateway) fireWhileSavesAreSlow(period int, putTakes time.Duration) {
+	const file = `groups: [{name: g, interval: 1s, rules: [{alert: Brief, expr: "(vector(time()) < %d) %% %d < 1"}]}]`
+	g.load(fmt.Sprintf(file, time.Now().Add(time.Minute).Unix(), period))
+	time.Sleep(10 * time.Second)
+	g.inflict(faults{putTakes: putTakes}, 40*time.Second)
+	g.heal(2 * time.Minute)
+}
+
+func TestATurnDoesNotPassWhileItsStateIsSaved(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.fireWhileSavesAreSlow(11, 1600*time.Millisecond)
+		g.requireEachFiring("Brief")
+	})
+}
+
+// Whether a save spans the start of a turn depends on the process's pulse, so this tries several lengths.
+func TestKnownASlowSaveCanSendAQueuedFiringTwice(t *testing.T) {
+	t.Parallel()
+	var broken error
+	for putTakes := 1400 * time.Millisecond; putTakes < 2*time.Second && broken == nil; putTakes += 50 * time.Millisecond {
+		bubble.Test(t, func(t *testing.T) {
+			g := newWorld(t).start("a", 0, nil)
+			g.fireWhileSavesAreSlow(2, putTakes)
+			announced := map[int64]bool{}
+			var latest int64
+			for _, n := range g.notices("Brief") {
+				began := n.StartsAt.UnixMilli()
+				latest = max(latest, began)
+				if !n.resolved() {
+					announced[began] = true
+				} else if began < latest {
+					broken = fmt.Errorf("with saves of %s, an earlier firing's resolution interrupted a later one", putTakes)
+				}
+			}
+			require.Len(t, announced, 30)
+		})
+	}
+	knownbug.Open(t, "turn-passes-unsent", broken)
 }

@@ -218,6 +218,7 @@ func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 	if w.overtaken() {
 		return 0
 	}
+	w.state = w.state.publishedAt(w.published.Load().state, r.now, w.Now().UnixMilli())
 	w.publish(r.group, time.UnixMilli(r.now), r.barred)
 	w.metrics.count(r.counts, w.Now())
 	if w.unsaved {

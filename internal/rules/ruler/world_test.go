@@ -63,7 +63,8 @@ type faults struct {
 	tooLarge                                              string // queries with this text fail for good
 	downFrom                                              string // the nodes go down just before a query with this text
 
-	writeWaitsSince time.Time // a sender's, which no probe has noticed yet
+	putTakes        time.Duration // of the registers
+	writeWaitsSince time.Time     // a sender's, which no probe has noticed yet
 }
 
 type sentAlert struct {
@@ -266,9 +267,11 @@ func (g *gateway) Changes(_ context.Context, since uint64) (c register.Changes, 
 }
 
 func (g *gateway) Put(puts []register.Put, _ time.Time) (lost []int, _ error) {
-	if f, _ := g.awake(); f.disksFull {
+	f, _ := g.awake()
+	if f.disksFull {
 		return nil, errDown
 	}
+	time.Sleep(f.putTakes)
 	err := g.onRegisters(func() {
 		for i, p := range puts {
 			if !g.registers.Apply(p) {
