@@ -49,3 +49,5 @@ A group that is loaded and deleted before any gateway has run it leaves no sampl
 Until the upgrade is finalized, an edit between two owners still gives the past to the new text, as in 0.5.0. That is not rare just after an outage of shard 0, since the first gateway to read it again takes every group.
 The first form of the test of mixed releases edited at that moment, and saw a later text's samples in most runs on a busy machine. When it waited until both gateways had their groups, that fell to 1 of 17, whose cause was not found.
 The test now edits at once again, and leaves that one check out. At level 2 only the simulation has it, with states in 0.5.0's form.
+A second reader counted the runs that would fail it: 5 of 7 with 0.5.0 alone, whose known issues list this, 12 of 14 with both releases, and 0 of 7 at level 3. So the check cannot hold in that test.
+`TestKnownAnEditBetweenTwoOwnersTakesThePastUntilTheUpgradeIsFinalized` keeps the bug in sight.

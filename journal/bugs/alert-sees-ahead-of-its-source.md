@@ -24,4 +24,6 @@ Its view jumped ahead, which cut a condition short, and then back, which showed 
 
 **What is left.** Selectors within a subquery, metrics that a sender writes too, and sources that are five minutes behind or more, are read as before. For the default offset, selectors [now move back whole, and live too](../repair-checked.md#the-default-offset-cut-other-groups-windows-short).
 
-**Tests.** `TestACollectorsGatewayThatIsKilledCostsNoPage`, `TestAnAlertTrailsTheGroupsThatRunBehindIt`.
+**Subqueries have no simple fix.** Live, each step sees samples up to that step or up to 15 s before the evaluation, whichever is earlier. An offset on the selector would move the early steps too, and one on the subquery would change how many steps it counts, and move its other selectors.
+
+**Tests.** `TestKnownASubquerySeesAheadOfAnotherGroupAfterAFault`, `TestACollectorsGatewayThatIsKilledCostsNoPage`, `TestAnAlertTrailsTheGroupsThatRunBehindIt`.

@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
@@ -112,38 +114,44 @@ func (c *collector) wrongPages(rule *ruleset.Rule, from, until int64) (falsely, 
 	return falsely, missed
 }
 
+// collectThroughKills runs some rules on a collector's samples, and kills its gateway. It returns the time of the first kill.
+func collectThroughKills(t *testing.T, r *rand.Rand, file string, kills int) (c *collector, from int64) {
+	ids := []string{"a", "b"}[:1+r.IntN(2)]
+	w := newWorld(t, ids...)
+	used := ids[r.IntN(len(ids))]
+	c = &collector{world: w, interval: []time.Duration{1, 2, 5, 10, 15}[r.IntN(5)] * time.Second}
+	c.consumers = make(chan struct{}, []int{1, 10}[r.IntN(2)])
+	c.isTaken = func() (ok bool) {
+		w.locked(func() {
+			ok = w.gateways[used].alive.Err() == nil
+			w.gateways[used].holding = true
+		})
+		return ok
+	}
+	var sending sync.WaitGroup
+	sending.Go(func() { c.run(r, 9*time.Minute) })
+	time.Sleep(time.Minute)
+	w.gateways[used].loadAsWritten(file)
+	time.Sleep(70 * time.Second)
+	from = time.Now().UnixMilli()
+	for range kills {
+		w.gateways[used].kill()
+		time.Sleep(44 * time.Second)
+		w.start(used, 0, nil)
+		time.Sleep(25 * time.Second)
+	}
+	sending.Wait()
+	return c, from
+}
+
 func TestACollectorsGatewayThatIsKilledCostsNoPage(t *testing.T) {
 	for _, kills := range []int{1, 2} {
 		t.Run(fmt.Sprint(kills, " kills"), func(t *testing.T) {
 			t.Parallel()
 			forSeeds(t, []uint64{2, 1, 3, 4}, func(t *testing.T, r *rand.Rand) {
-				ids := []string{"a", "b"}[:1+r.IntN(2)]
-				w := newWorld(t, ids...)
-				used := ids[r.IntN(len(ids))]
-				c := &collector{world: w, interval: []time.Duration{1, 2, 5, 10, 15}[r.IntN(5)] * time.Second}
-				c.consumers = make(chan struct{}, []int{1, 10}[r.IntN(2)])
-				c.isTaken = func() (ok bool) {
-					w.locked(func() {
-						ok = w.gateways[used].alive.Err() == nil
-						w.gateways[used].holding = true
-					})
-					return ok
-				}
-				var sending sync.WaitGroup
-				sending.Go(func() { c.run(r, 9*time.Minute) })
-				time.Sleep(time.Minute)
-				w.gateways[used].loadAsWritten(gaugeRules)
-				time.Sleep(70 * time.Second)
-				from := time.Now().UnixMilli()
-				for range kills {
-					w.gateways[used].kill()
-					time.Sleep(44 * time.Second)
-					w.start(used, 0, nil)
-					time.Sleep(25 * time.Second)
-				}
-				sending.Wait()
+				c, from := collectThroughKills(t, r, gaugeRules, kills)
 				for _, name := range []string{"Direct", "Foreign"} {
-					rule, _ := w.gateways["a"].rule(name)
+					rule, _ := c.gateways["a"].rule(name)
 					falsely, missed := c.wrongPages(rule, from, from+3*60_000)
 					require.Empty(t, falsely)
 					require.Empty(t, missed)
@@ -151,6 +159,29 @@ func TestACollectorsGatewayThatIsKilledCostsNoPage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownASubquerySeesAheadOfAnotherGroupAfterAFault(t *testing.T) {
+	const file = `groups:
+- {name: source, interval: 2s, query_offset: 15s, rules: [{record: copied, expr: load * 1}]}
+- {name: reader, interval: 2s, rules: [{alert: Nested, expr: "last_over_time(copied[4s:1s]) > 0", for: 30s}]}`
+	t.Parallel()
+	wrongPages := func(seed uint64, kills int) (wrong []string) {
+		bubble.Test(t, func(t *testing.T) {
+			c, from := collectThroughKills(t, rand.New(rand.NewPCG(seed, 0)), file, kills)
+			rule, _ := c.gateways["a"].rule("Nested")
+			wrong = slices.Concat(c.wrongPages(rule, from, from+3*60_000))
+		})
+		return wrong
+	}
+	require.Empty(t, wrongPages(2, 0))
+	var broken error
+	for seed := uint64(1); seed <= 16 && broken == nil; seed++ { // Which seeds show it depends on the process's pulse.
+		if wrong := wrongPages(seed, 2); len(wrong) > 0 {
+			broken = fmt.Errorf("with seed %d, these pages were false or missed: %q", seed, wrong)
+		}
+	}
+	knownbug.Open(t, "alert-sees-ahead-of-its-source", broken)
 }
 
 func TestAnAlertDoesNotTrailASenderOfARecordedMetric(t *testing.T) {

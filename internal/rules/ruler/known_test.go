@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 )
@@ -59,5 +60,23 @@ func TestKnownAlertsOverManySeriesAreKeptForAnotherSendersFault(t *testing.T) {
 			late = errors.New("the alert stays, though its series lacks no sample")
 		}
 		knownbug.Open(t, "young-series-pass-for-not-due", late)
+	})
+}
+
+func TestKnownAnEditBetweenTwoOwnersTakesThePastUntilTheUpgradeIsFinalized(t *testing.T) {
+	scenarioAt(t, level.Mended, `{record: n, expr: vector(1)}`, func(t *testing.T, g *gateway) {
+		time.Sleep(time.Minute)
+		g.kill()
+		time.Sleep(time.Minute)
+		g.editor().load(groupOf("g", `{record: n, expr: vector(2)}`))
+		g = g.start("b", 0, nil)
+		time.Sleep(time.Minute)
+		require.True(t, g.isLive("count_over_time(n[2m] offset 1m) == 12"))
+		require.True(t, g.isLive("n == 2"))
+		var broken error
+		if g.isLive("max_over_time(n[2m] offset 1m) == 2") {
+			broken = errors.New("the new text has evaluated times before it was loaded")
+		}
+		knownbug.Open(t, "edit-takes-the-past-before-finalize", broken)
 	})
 }
