@@ -103,7 +103,9 @@ func TestRecordedSamplesEndAsTheQueryGivesThem(t *testing.T) {
 		for _, g := range groups {
 			w.requireTheQuerysAnswers(g.Group)
 		}
-		require.NotEmpty(t, w.revisions)
+		var revised int
+		w.locked(func() { revised = len(w.revisions) })
+		require.Positive(t, revised)
 	})
 }
 

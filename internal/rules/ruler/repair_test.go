@@ -98,7 +98,9 @@ func TestARepairSurvivesItsOwner(t *testing.T) {
 			g.locked(func() { g.beforeRevising = func() { g.locked(func() { g.cut = true }) } })
 			fill()
 			time.Sleep(15 * time.Second)
-			require.Nil(g.t, g.beforeRevising)
+			var pending func()
+			g.locked(func() { pending = g.beforeRevising })
+			require.Nil(g.t, pending)
 			g.kill()
 		},
 	} {
