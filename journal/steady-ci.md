@@ -52,3 +52,17 @@ Other programs that take most of the cores can still fail the three.
 ## Ports
 
 The end-to-end tests already reserve theirs. The tests of the controller and of the write path's host took port 0, so another test's member could get the port of a killed one, and its peers' calls. No failure was traced to that. They reserve theirs too now.
+
+## The race detector
+
+The first whole run showed that the ruler's tests had not ended after 15 minutes under the race detector, where the limit is 20. `bubble.Test` confines such a process to one core, so `t.Parallel` gains nothing.
+Each test of the ruler and of the store now has a process of its own there.
+
+| under the race detector | in one process, on a busy machine | a process for each test, 12 at once |
+|---|---|---|
+| the ruler | stopped after 901 s | 153 s |
+| the store | 624 s | 126 s |
+
+The columns ran under different loads, so they overstate the gain. All of `.ci/run` then took 846 s on 32 cores.
+
+That first run also found a test that read the simulated world without its lock. The next run of the same test had passed, so one clean run under the race detector shows little.
