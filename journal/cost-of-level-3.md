@@ -1,0 +1,65 @@
+# What level 3 costs at full load
+
+**Three runs each show no cost of the changes after 0.5.0, up to 27147358, at full load on one machine.** They show no gain either.
+The medians of panel p50 and p99, ad hoc p99, write p99 and cores lie within 0.5.0's range, and resident memory is within 3% of it.
+The changes include the store's kept counts of series, the division of the store into packages, quotas and level 3.
+[An earlier entry](cost-of-fixes.md) has the fixes after 0.4.0.
+
+## Method
+
+0.5.0 (18c31d7c) and 27147358 ran alternately, 0.5.0 first, on a new cluster each time and with no untimed run before them.
+Both ran under the `tidemark-bench` of 27147358, on a seed that nobody had tuned to. These are all the runs that were made.
+The machine was an otherwise idle AMD EPYC virtual machine with 32 cores and 128 GiB, which the benchmark shared. Its host had other tenants.
+
+```sh
+go build -o bin/ ./cmd/...   # in a checkout of each commit
+mkdir -p runs
+bin/tidemark-bench compare --scale 1 --seed 7349 --history 5m --warmup 130s --duration 120s --tidemark PROGRAM --dir runs --json run.json
+```
+
+## Figures
+
+| every run, in order | 0.5.0 | 27147358 |
+|---|---|---|
+| panel p50, ms | 5.9 / 5.7 / 5.4 | 5.6 / 5.6 / 5.5 |
+| panel p99, ms | 29.1 / 30.3 / 24.1 | 33.5 / 25.3 / 23.9 |
+| whole dashboard p99, ms | 77.2 / 73.4 / 66.5 | 90.5 / 62.0 / 67.1 |
+| p99 of the 142 first loads, ms | 376 / 527 / 419 | 440 / 350 / 317 |
+| alert p99, ms | 30.9 / 35.5 / 26.1 | 31.8 / 28.3 / 26.9 |
+| ad hoc p99, ms | 48.3 / 49.8 / 43.8 | 50.3 / 47.4 / 40.8 |
+| write acknowledgement p50, ms | 42.5 / 41.2 / 38.1 | 40.4 / 40.4 / 39.6 |
+| write acknowledgement p99, ms | 74.9 / 75.7 / 67.8 | 76.4 / 69.2 / 67.8 |
+| write acknowledgement p99.9, ms | 124 / 207 / 135 | 135 / 93.2 / 92.3 |
+| slowest write acknowledgement, ms | 197 / 273 / 224 | 207 / 152 / 114 |
+| slowest live write request, untimed ones included, s | 4.3 / 2.3 / 6.0 | 7.2 / 7.9 / 5.5 |
+| cores | 8.12 / 7.73 / 6.88 | 7.67 / 7.44 / 7.35 |
+| of those, the nodes' | 6.35 / 5.97 / 5.27 | 5.94 / 5.73 / 5.68 |
+| peak resident GB, mapped files included | 34.0 / 34.0 / 33.3 | 34.1 / 33.2 / 33.3 |
+| disk bytes a sample, all copies and logs | 18.95 / 18.93 / 18.80 | 18.93 / 18.84 / 18.98 |
+| failed queries and writes | 0 / 0 / 0 | 0 / 0 / 0 |
+| wrong answers, of 250 to 255 checked | 0 / 0 / 0 | 0 / 0 / 0 |
+| loading the history, s | 79 / 70 / 63 | 44 / 50 / 41 |
+| samples in the history, billions | 1.12 / 1.10 / 1.07 | 1.01 / 1.02 / 1.01 |
+| the cluster's age in the timed part, s | 213–333 / 202–322 / 196–316 | 176–296 / 183–303 / 174–294 |
+| the benchmark's own send delay p99, ms | 5.8 / 7.0 / 5.6 | 7.2 / 5.7 / 5.6 |
+| CPU used in the whole run, history and benchmark included, s | 4,632 / 4,381 / 4,071 | 4,141 / 4,298 / 4,079 |
+| CPU that the host withheld in the whole run, s | 38 / 32 / 7 | 7 / 81 / 3 |
+
+Each run took 3.0 million samples a second, and timed 64,254 panels. None of 1,518 checked answers differed.
+
+## What was worse
+
+- The first run of 27147358 had the worst panel, whole dashboard, ad hoc and write p99 of all six, and the most memory. The host withheld little CPU from it.
+- The slowest live write request took 7.2 s in the median run, against 4.3 s. Those requests fell outside the timed part, and the ranges overlap. Their cause was not traced.
+- In the last pair, from which the host withheld the least, 27147358 took 7% more cores. In the other two it took 6% and 4% fewer.
+
+## What the runs do not show
+
+- **A cost of a few percent would not show.** 0.5.0's own runs differ by 18% in cores, and by 26% in the panel p99.
+- **The slowest writes are not shown to be quicker.** In each run of 0.5.0 the slowest timed write came at a cluster's age of 300 to 316 s, where [earlier runs](cost-of-fixes.md#up-to-33aaff3f) stalled too.
+  27147358 loaded the history sooner, so its timed part ended at about that age or before.
+- The history loaded in less time in every run: 44 s against 70 in the median. That was not traced to a change.
+  It left 27147358 with a cluster 20 to 37 s younger and 3 to 6% fewer samples, which may favour its memory and the whole run's CPU.
+- Five minutes of history make long ranges cheap, and leave few ended series. Do not compare these figures with those of 15 minutes.
+- The load has one tenant with no quota set. So it times the keeping of counts, but no refusal, runaway or crowd of tenants.
+  It has one seed, and no pair, OTLP, loaded rules, bucket or fault. No run was profiled, and changes after 27147358 are not timed.
