@@ -29,7 +29,7 @@
 //	a part's series      feed, news, slow, part, start, retired, groups, intern, index, and package members
 //	evaluating           eval, fold, scratch, and package memo
 //	upkeep               upkeep, share, cadence, seal, standby
-//	reads                read, visit, filter, open
+//	reads                read, visit, filter, column, lookups, open
 //	backfill and repair  warmer, missed, backfill, repair, run, runroom, pass, remote
 //	stored steps         panes, slab, tidy, spill
 //	saved steps          meaning, root, saving, save, restore

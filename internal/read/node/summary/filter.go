@@ -1,122 +1,165 @@
 package summary
 
 import (
-	"maps"
+	"cmp"
+	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// postings lists a part's groups by the values of the labels that reads have filtered on. It is immutable.
-type postings map[string]labelPostings
-
-type labelPostings struct {
-	groups  int // how many of the part's groups it lists; later ones must be tried in turn
-	byValue map[string][]int32
-}
-
-func (ps *postings) bytes() (n int) {
-	const perGroup, perValue = 6, 64
-	if ps != nil {
-		for _, lp := range *ps {
-			n += perGroup*lp.groups + perValue*len(lp.byValue)
-		}
-	}
-	return n
-}
-
-// postingsLocked returns the postings of one label, building them if they are missing or far behind.
-// It needs only a read lock. If two reads build at once, one's work is lost.
-func (p *part) postingsLocked(name string) labelPostings {
-	var all postings
-	if ps := p.postings.Load(); ps != nil {
-		all = *ps
-	}
-	lp, ok := all[name]
-	if ok && len(p.groups)-lp.groups <= 2*maxUnindexed+lp.groups/256 {
-		return lp
-	}
-	lp = labelPostings{groups: len(p.groups), byValue: make(map[string][]int32, len(lp.byValue))}
-	for g := range p.groups {
-		v := p.groups[g].labels.Get(name)
-		lp.byValue[v] = append(lp.byValue[v], int32(g))
-	}
-	next := postings{}
-	maps.Copy(next, all)
-	next[name] = lp
-	p.postings.Store(&next)
-	return lp
-}
+// fewGroups is the most that a filter tries in turn, with no index.
+const fewGroups = 16
 
 // condition is one matcher of a filter, with the values that it accepts if they are few and known.
 type condition struct {
 	*labels.Matcher
-	values map[string]struct{}
+	listed []string
+	prefix string // of all that it accepts
 }
 
 func conditionsOf(filter []*labels.Matcher) []condition {
-	conds := make([]condition, len(filter))
+	conditions := make([]condition, len(filter))
 	for i, m := range filter {
-		conds[i].Matcher = m
-		if set := m.SetMatches(); m.Type == labels.MatchRegexp && len(set) > 0 {
-			conds[i].values = map[string]struct{}{}
-			for _, v := range set {
-				conds[i].values[v] = struct{}{}
-			}
+		c := &conditions[i]
+		c.Matcher = m
+		switch m.Type {
+		case labels.MatchEqual:
+			c.listed = []string{m.Value}
+		case labels.MatchRegexp:
+			c.listed = m.SetMatches()
+			slices.Sort(c.listed)
+			c.listed = slices.Compact(c.listed)
+			c.prefix = m.Prefix()
+		default:
 		}
 	}
-	return conds
+	return conditions
 }
 
-// each calls visit with the groups of each value that c accepts.
-func (c condition) each(lp labelPostings, visit func([]int32)) {
+// test is a condition on one part.
+type test struct {
+	*condition
+	column *column
+	// values is all that the condition accepts, once resolved is set. Until then, a condition with a prefix has its candidates there.
+	values   []int32
+	resolved bool
+	known    accepted // of a condition that is not listed and has no prefix
+	tries    int      // how many values it takes to resolve
+}
+
+func newTest(c *condition, col *column) test {
+	t := test{condition: c, column: col}
 	switch {
-	case c.Type == labels.MatchEqual:
-		visit(lp.byValue[c.Value])
-	case c.values != nil:
-		for v := range c.values {
-			visit(lp.byValue[v])
-		}
-	default:
-		for v, groups := range lp.byValue {
-			if c.Matches(v) {
-				visit(groups)
+	case len(c.listed) > 0:
+		for _, value := range c.listed {
+			if id, ok := col.find(value); ok {
+				t.values = append(t.values, id)
 			}
 		}
+		t.resolved = true
+	case c.prefix != "":
+		t.values = col.withPrefix(c.prefix)
+		t.tries = len(t.values)
+	default:
+		t.known = col.recall(c.Matcher)
+		t.tries = len(col.values) - t.known.tried
 	}
+	return t
 }
 
-// cost estimates how many values and groups must be tried if a search starts from c.
-func (c condition) cost(lp labelPostings) (n int) {
-	if c.Type != labels.MatchEqual && c.values == nil {
-		return len(lp.byValue) + lp.groups/4
+func (t *test) resolve() {
+	switch {
+	case t.resolved:
+	case t.prefix != "":
+		t.values = slices.DeleteFunc(slices.Clone(t.values), func(id int32) bool { return !t.Matches(t.column.values[id]) })
+	default:
+		t.values = t.column.match(t.Matcher, t.known)
 	}
-	c.each(lp, func(groups []int32) { n += len(groups) })
+	t.resolved = true
+}
+
+// count returns how many groups pass a resolved test, or limit if that is less.
+func (t *test) count(limit int) int {
+	n := 0
+	for _, id := range t.values {
+		n += len(t.column.groups.Of(id))
+		if n >= limit {
+			return limit
+		}
+	}
 	return n
 }
 
-// selectLocked appends the groups that pass the read's filter, which is not empty.
-func (r *reader) selectLocked(dst []int32, p *part) []int32 {
-	listed := 0
-	if len(p.groups) > 2*maxUnindexed {
-		best, lp := r.conditions[0], p.postingsLocked(r.conditions[0].Name)
-		for _, c := range r.conditions[1:] {
-			if other := p.postingsLocked(c.Name); c.cost(other) < best.cost(lp) {
-				best, lp = c, other
+// keep removes the groups that fail the test.
+func (t *test) keep(groups []int32) []int32 {
+	valueOf := t.column.valueOf
+	if t.resolved && len(t.values) <= 4 {
+		return slices.DeleteFunc(groups, func(g int32) bool { return !slices.Contains(t.values, valueOf[g]) })
+	}
+	type verdict struct {
+		value         int32
+		known, passes bool
+	}
+	var recent [64]verdict
+	return slices.DeleteFunc(groups, func(g int32) bool {
+		id := valueOf[g]
+		v := &recent[id%int32(len(recent))]
+		if !v.known || v.value != id {
+			*v = verdict{id, true, t.Matches(t.column.values[id])}
+		}
+		return !v.passes
+	})
+}
+
+// selectLocked returns the groups that pass the read's filter, which is not empty. It takes the groups of the narrowest condition
+// from the index, and tests those against the others by the numbers of their values.
+func (v *visit) selectLocked(dst []int32) []int32 {
+	p := v.part
+	dst = dst[:0]
+	if len(p.groups) <= fewGroups {
+		for g := range p.groups {
+			if matches(v.filter, p.groups[g].labels) {
+				dst = append(dst, int32(g))
 			}
 		}
-		best.each(lp, func(groups []int32) {
-			for _, g := range groups {
-				if len(r.filter) == 1 || matches(r.filter, p.groups[g].labels) {
-					dst = append(dst, g)
-				}
-			}
-		})
-		listed = lp.groups
+		return dst
 	}
-	for g := listed; g < len(p.groups); g++ {
-		if matches(r.filter, p.groups[g].labels) {
-			dst = append(dst, int32(g))
+	tests := make([]test, 0, 8)
+	for i := range v.conditions {
+		c := &v.conditions[i]
+		tests = append(tests, newTest(c, p.columnLocked(c.Name)))
+	}
+	narrowest := v.narrowest(tests)
+	for _, id := range narrowest.values {
+		dst = append(dst, narrowest.column.groups.Of(id)...)
+	}
+	v.examined += len(dst)
+	for i := range tests {
+		if t := &tests[i]; t != narrowest {
+			dst = t.keep(dst)
 		}
 	}
 	return dst
+}
+
+// narrowest returns the test that the fewest groups pass, among those that are worth resolving.
+func (v *visit) narrowest(tests []test) (best *test) {
+	// A value costs less to try than a group, and the next read need not try it again.
+	const triesPerGroup = 4
+	slices.SortFunc(tests, func(a, b test) int { return cmp.Compare(a.tries, b.tries) })
+	fewest := math.MaxInt
+	for i := range tests {
+		t := &tests[i]
+		if t.tries/triesPerGroup > fewest {
+			break
+		}
+		t.resolve()
+		v.examined += t.tries
+		if n := t.count(fewest); n < fewest {
+			best = t
+			fewest = n
+		}
+	}
+	return best
 }

@@ -43,7 +43,11 @@ func (p *part) groupLocked(lset labels.Labels) int32 {
 	if g, ok := find(p.groupIndex, groupList{p}, lset); ok {
 		return int32(g)
 	}
-	p.groups = tight.Append(p.groups, group{labels: p.summary.interner.intern(lset, true), last: never})
+	lset = p.summary.interner.intern(lset, true)
+	p.groups = tight.Append(p.groups, group{labels: lset, last: never})
+	for _, c := range p.lookups.columns {
+		c.add(lset.Get(c.name))
+	}
 	p.groupIndex = extend(p.groupIndex, groupList{p})
 	p.labelBytes += int64(lset.ByteSize())
 	return int32(len(p.groups) - 1)
@@ -102,6 +106,7 @@ func (p *part) reviewLocked() {
 	}
 	if p.dirty != nil || expiredGroups <= len(p.groups)/16 {
 		p.members.Compact(nil)
+		p.reindexLocked(nil)
 		return
 	}
 	renumbered, kept := make([]int32, len(p.groups)), int32(0)
@@ -125,5 +130,5 @@ func (p *part) reviewLocked() {
 	}
 	p.groups = tight.Shrink(slices.DeleteFunc(p.groups, expired))
 	p.groupIndex = extend(nil, groupList{p})
-	p.postings.Store(nil)
+	p.reindexLocked(renumbered)
 }

@@ -64,6 +64,7 @@ type Keeper struct {
 	state      atomic.Pointer[state]
 	bytes      atomic.Int64
 	spare      atomic.Int64
+	examined   atomic.Int64 // the sum of visit.examined
 	batch      int
 	helpers    helpers
 	warmer     warmer

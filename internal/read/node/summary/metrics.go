@@ -28,6 +28,9 @@ func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
 	}
 	gauge("tidemark_node_summary_budget_bytes", "Memory that summaries may hold.", k.Budget)
 	gauge("tidemark_node_summary_jobs", "Warm-up and repair jobs that are waiting.", func() int64 { return int64(k.warmer.len() + k.slowWarmer.len()) })
+	f.NewCounterFunc(prometheus.CounterOpts{
+		Name: "tidemark_node_summary_examined_total", Help: "Label values, groups, strips and retired series that reads of summaries have looked at.",
+	}, func() float64 { return float64(k.examined.Load()) })
 	return &metrics{
 		upkeep: f.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_node_summary_tick_seconds", Help: "Length of one tick of summary upkeep.",

@@ -186,7 +186,7 @@ func (p *part) absorbLocked(sc *scratch) {
 	reach := p.summary.leaf.Reach
 	var born []members.Arrival // They join together, once other news may be about them.
 	admit := func() {
-		p.members.Add(born)
+		p.admitLocked(born)
 		born = born[:0]
 	}
 	for _, n := range inbox {

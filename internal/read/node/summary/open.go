@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"harborline.example/tidemark/internal/contain"
@@ -76,48 +77,71 @@ func (v *visit) evaluateLocked(stored bool) error {
 	return err
 }
 
+// selective reports whether the read selects so few of the part's series that it is quicker to look them up than to pass over all.
+func (v *visit) selective() bool { return len(v.filter) > 0 && 4*v.series < int64(v.part.series) }
+
 // openTasksLocked lists the members of the selected groups that have open steps on the read's grid, until the next call.
 func (v *visit) openTasksLocked(stored bool) []task {
-	ms, tasks := &v.part.members, v.sc.tasks[:0]
+	ms, sc := &v.part.members, v.sc
 	end := v.grid.End()
-	left := int(v.series)
 	filter := members.Filter{Set: ms, Wanted: v.selects}
-	for i := 0; i < len(ms.List) && left > 0; i++ {
-		m := &ms.List[i]
+	sc.tasks = sc.tasks[:0]
+	consider := func(m *members.Member) {
 		if stored && m.Through >= end {
-			continue
+			return
 		}
 		t := task{*m, v.grid}
 		if len(v.filter) > 0 {
 			t.Lanes = filter.LanesIn(m)
 		}
 		if t.Lanes == 0 {
-			continue
+			return
 		}
 		if stored {
 			t.grid = v.grid.Within(m.Through+1, math.MaxInt64)
 		}
-		left -= t.Lanes.Len()
-		tasks = appendTask(tasks, t)
+		sc.tasks = appendTask(sc.tasks, t)
 	}
-	v.sc.tasks = tasks
-	return tasks
+	if !v.selective() {
+		for i := range ms.List {
+			consider(&ms.List[i])
+		}
+		v.examined += len(ms.List)
+		return sc.tasks
+	}
+	sc.stripIDs = v.part.stripsByGroupLocked().Strips(sc.stripIDs, sc.groups)
+	sc.picked = ms.AppendPlaces(sc.picked[:0], sc.stripIDs)
+	for _, i := range sc.picked {
+		consider(&ms.List[i])
+	}
+	v.examined += len(sc.stripIDs)
+	return sc.tasks
 }
 
 // openRetireesLocked is openTasksLocked for the retirees. It returns their places.
 func (v *visit) openRetireesLocked(stored bool) []int32 {
-	places := v.sc.picked[:0]
-	for i := range v.part.retired.list {
-		r, from := &v.part.retired.list[i], v.grid.Start
-		if stored {
-			from = max(from, r.through+1)
+	list, places := v.part.retired.list, v.sc.picked[:0]
+	if len(list) > fewGroups && v.selective() {
+		byGroup := v.part.retireesByGroupLocked()
+		for _, g := range v.sc.groups {
+			places = append(places, byGroup.Of(g)...)
 		}
-		if from <= min(r.reaches(v.summary), v.grid.End()) && v.selects(r.group) {
+		slices.Sort(places)
+		places = slices.Compact(places) // A series that has retired twice is listed twice.
+	} else {
+		for i := range list {
 			places = append(places, int32(i))
 		}
 	}
-	v.sc.picked = places
-	return places
+	v.examined += len(places)
+	v.sc.picked = slices.DeleteFunc(places, func(i int32) bool {
+		r, from := &list[i], v.grid.Start
+		if stored {
+			from = max(from, r.through+1)
+		}
+		return from > min(r.reaches(v.summary), v.grid.End()) || !v.selects(r.group)
+	})
+	return v.sc.picked
 }
 
 // take evaluates batches of some work until there are none left.

@@ -48,7 +48,6 @@ type part struct {
 	fillAt   atomic.Int64 // until then it may put its backfill off
 	retryAt  atomic.Int64 // until then it has no backfill or repair, since the bucket has failed one
 	misses   misses
-	postings atomic.Pointer[postings]
 
 	warming sync.Mutex // held for a backfill or a repair, and never waited for
 
@@ -72,10 +71,11 @@ type part struct {
 	sealed int64
 
 	membership
-	panes []pane         // by time
-	slabs []*slab        // by time, and then the oldest first
-	edits uint32         // changes with the panes and slabs, unless a slab is only added
-	dirty map[int32]span // by group; nil if empty
+	lookups lookups
+	panes   []pane         // by time
+	slabs   []*slab        // by time, and then the oldest first
+	edits   uint32         // changes with the panes and slabs, unless a slab is only added
+	dirty   map[int32]span // by group; nil if empty
 
 	charged usage
 }
@@ -156,7 +156,7 @@ func (p *part) bytesLocked() int64 {
 	for _, sl := range p.slabs {
 		n += sl.bytes()
 	}
-	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes
+	return int64(n+p.lookups.bytes()) + p.sketches.Bytes() + p.labelBytes
 }
 
 // release ends a part that its feed no longer lists.
@@ -170,7 +170,7 @@ func (p *part) releaseLocked() {
 	p.takeNews()
 	p.dropSlabsLocked(func(*slab) bool { return true })
 	p.stage = released
-	p.membership = membership{}
+	p.setMembershipLocked(membership{})
 	p.accountLocked()
 }
 

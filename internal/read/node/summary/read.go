@@ -110,6 +110,7 @@ func (r *reader) readFeed(ctx context.Context, f *feed, sc *scratch, t *partial.
 	if a.Status == shardapi.NotCovered && r.onGrid && p.cold.Load() {
 		p.misses.note(r.now)
 	}
+	r.keeper.examined.Add(int64(v.examined))
 	if r.leaf.DropName {
 		t.NoteKind(r.summary.kind.Load())
 	}

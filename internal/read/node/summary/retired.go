@@ -60,14 +60,15 @@ func (rs *retirees) find(id store.ID) *retiree {
 	return nil
 }
 
-// add takes in a series that is not among them.
-func (rs *retirees) add(r retiree) {
+// add takes in a series that is not among them, and returns its place.
+func (rs *retirees) add(r retiree) int32 {
 	if i, ok := find(rs.index, rs, r.series.ID); ok {
 		rs.list[i] = r
-		return
+		return int32(i)
 	}
 	rs.list = tight.Append(rs.list, r)
 	rs.index = extend(rs.index, rs)
+	return int32(len(rs.list) - 1)
 }
 
 // matters reports whether a retiree has values that are not in the panes, or that an instant may need.
@@ -88,7 +89,10 @@ func (p *part) addRetireeLocked(r retiree) {
 	if !p.summary.needsLabels {
 		r.series = r.series.WithLabels(p.summary.name)
 	}
-	p.retired.add(r)
+	place := p.retired.add(r)
+	if p.lookups.retirees != nil {
+		p.lookups.retirees.Add(r.group, place)
+	}
 	p.countLocked(r.group, +1)
 }
 
@@ -134,6 +138,7 @@ func (p *part) dropRetireesLocked() {
 	if len(rs.list) < had {
 		rs.list = tight.Shrink(rs.list)
 		rs.index = extend(nil, rs)
+		p.lookups.retirees = nil
 	}
 }
 

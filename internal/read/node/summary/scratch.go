@@ -55,6 +55,7 @@ type scratch struct {
 
 	// These are for one read.
 	groups, picked, late []int32
+	stripIDs             []store.StripID
 	// results maps the part's groups to those of the read's table. Entries with another stamp are void.
 	results []result
 	stamp   uint64

@@ -55,7 +55,7 @@ func (p *part) start(sc *scratch) error {
 		if p.stage == released {
 			return
 		}
-		p.membership = built.membership
+		p.setMembershipLocked(built.membership)
 		p.began = edge
 		p.tended = edge
 		p.horizon = horizon
@@ -99,7 +99,7 @@ func (p *part) adoptLocked(in span, sc *scratch, between func() error) error {
 		case err != nil:
 			return err
 		case picked.Len() == 0:
-			p.members.Add(a.live)
+			p.admitLocked(a.live)
 			return nil
 		}
 		a.takeStrips(&picked)

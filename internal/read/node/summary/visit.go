@@ -18,6 +18,7 @@ type visit struct {
 	out       *partial.Table
 	statement *shardapi.Attest
 	series    int64
+	examined  int // label values, groups, members and retirees
 }
 
 // run reads under the shared lock if it can, which is unless the steps that it wants are dirty.
@@ -100,7 +101,7 @@ func (v *visit) selectGroupsLocked() {
 	if len(v.filter) == 0 {
 		return
 	}
-	sc.groups = v.selectLocked(sc.groups[:0], p)
+	sc.groups = v.selectLocked(sc.groups)
 	v.series = 0
 	for _, g := range sc.groups {
 		*v.resultLocked(g) = result{sc.stamp, -1}
@@ -171,6 +172,7 @@ func (v *visit) foldSlabsLocked() error {
 		for i := 0; !listed && i < len(sl.records); i++ {
 			pick(i)
 		}
+		v.examined += len(places)
 		for k := 0; listed && k < len(groups); k++ {
 			if i, ok := sl.find(groups[k]); ok {
 				pick(i)

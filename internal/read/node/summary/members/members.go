@@ -121,7 +121,7 @@ func (ms *Set) ofStrip(strip store.StripID) (from, to int) {
 	if n := len(ms.List); n == 0 || CompareStrips(ms.List[n-1].Strip, strip) < 0 {
 		return n, n
 	}
-	from, _ = slices.BinarySearchFunc(ms.List, strip, func(m Member, id store.StripID) int { return CompareStrips(m.Strip, id) })
+	from, _ = slices.BinarySearchFunc(ms.List, strip, compareToStrip)
 	to = from
 	for to < len(ms.List) && ms.List[to].Strip == strip {
 		to++

@@ -4,11 +4,14 @@ package tight
 import "unsafe"
 
 // Append grows by an eighth. The built-in append would leave a third unused.
-func Append[T any](items []T, x T) []T {
-	if n := len(items); n == cap(items) {
-		items = append(make([]T, 0, n+n/8+1), items...)
+func Append[T any](items []T, x T) []T { return append(Grow(items, 1), x) }
+
+// Grow makes room for n more items, and then for an eighth more than there are.
+func Grow[T any](items []T, n int) []T {
+	if len(items)+n <= cap(items) {
+		return items
 	}
-	return append(items, x)
+	return append(make([]T, 0, len(items)+n+len(items)/8), items...)
 }
 
 // Shrink gives up spare capacity, if that is much.
