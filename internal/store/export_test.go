@@ -11,3 +11,9 @@ func (sh *Shard) EachSlot(visit func(Vitals)) {
 		}
 	})
 }
+
+// Work counts the values and rows that sel has looked at, in indexes and in catalogs.
+func (sel *Selection) Work() int { return sel.trials.Work + sel.read.rows }
+
+// Sieves reports whether sel builds the labels of series to match them.
+func (sel *Selection) Sieves() bool { return sel.sieve != nil }

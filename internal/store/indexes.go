@@ -95,7 +95,7 @@ func (st *state) matches(slot uint32, ms []*labels.Matcher) bool {
 // selectLatestFirst returns the slots of a metric's series that match, by their newest samples. All copies of a shard agree on
 // that order, and a move keeps it but for ties.
 func (st *state) selectLatestFirst(m *metric, ms []*labels.Matcher) []uint32 {
-	hits, series := m.Select(nil, ms, st.indexSource())
+	hits, series := m.Select(nil, ms, st.indexSource(), nil)
 	slots := make([]uint32, 0, series)
 	for _, h := range hits {
 		for i := range h.Lanes.All() {

@@ -23,6 +23,7 @@ type Listing struct {
 	shapes   map[string]bool // the sets of names that are in found
 	catalogs map[listedCatalog]bool
 	bytes    int
+	trials   index.Trials // of the shard that is being listed
 	// allLive adds the live series that have no sample in the range.
 	allLive bool
 	between func() error // or nil
@@ -111,7 +112,7 @@ func (l *Listing) add(text string) {
 
 // addIndex adds the values of an index's series that match. overlaps reports whether any of some lanes is in range.
 func (l *Listing) addIndex(m *index.Metric, src index.Source, ms []*labels.Matcher, overlaps func(head.StripID, lane.Mask) bool) {
-	m.Distinct(l.key, ms, src, func(text string, strip head.StripID, lanes lane.Mask) bool {
+	m.Distinct(l.key, ms, src, &l.trials, func(text string, strip head.StripID, lanes lane.Mask) bool {
 		if l.has(text) {
 			return true
 		}
@@ -132,28 +133,45 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 	if l.allLive { // Such a list may be too long, and must not need the bucket.
 		slivers = nil
 	}
-	if _, rest := sh.divide(ms); len(rest) > 0 || len(slivers) > 0 {
+	if _, sieved := sh.divide(ms); len(sieved) > 0 || len(slivers) > 0 {
 		return sh.listEach(l, ms, mint, maxt, slivers)
 	}
-	if err := l.pause(); err != nil {
-		return err
-	}
-	files, mint, err := sh.selectMemory(mint, maxt, func(mint int64) {
-		sh.listLive(l, ms, mint, maxt)
-		if mint > sh.retiredUntil {
-			return
+	l.trials = index.Trials{Work: l.trials.Work}
+	for range maxAttempts {
+		err := l.pause()
+		for err == nil && !l.trials.Run(func() bool { return true }) {
+			err = l.pause()
 		}
-		if x := sh.limboOf(ms); x != nil {
-			l.addIndex(&x.Metric, x, ms, func(strip head.StripID, _ lane.Mask) bool {
-				r := sh.retireeIn(x, strip)
-				return r != nil && r.entry().Overlaps(mint, maxt)
-			})
+		if err != nil {
+			return err
 		}
-	})
-	if err == nil {
-		err = l.addCatalogs(files, ms, segment.Range{MinT: mint, MaxT: maxt})
+		l.trials.Begin(false)
+		files, mint, err := sh.selectMemory(mint, maxt, func(mint int64) {
+			sh.listLive(l, ms, mint, maxt)
+			sh.listLimbo(l, ms, mint, maxt)
+		})
+		if l.trials.Pending() {
+			continue
+		}
+		if err == nil {
+			err = l.addCatalogs(files, ms, segment.Range{MinT: mint, MaxT: maxt})
+		}
+		return sh.wrap(err)
 	}
-	return sh.wrap(err)
+	return sh.listEach(l, ms, mint, maxt, nil)
+}
+
+// listLimbo needs mu.
+func (sh *Shard) listLimbo(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
+	if mint > sh.retiredUntil {
+		return
+	}
+	if x := sh.limboOf(ms); x != nil {
+		l.addIndex(&x.Metric, x, ms, func(strip head.StripID, _ lane.Mask) bool {
+			r := sh.retireeIn(x, strip)
+			return r != nil && r.entry().Overlaps(mint, maxt)
+		})
+	}
 }
 
 // listLive needs mu.

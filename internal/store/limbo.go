@@ -120,7 +120,7 @@ func (sh *Shard) eachRetiree(ms []*labels.Matcher, visit func(*retiree)) {
 	if x == nil {
 		return
 	}
-	hits, _ := x.Select(nil, ms, x)
+	hits, _ := x.Select(nil, ms, x, nil)
 	for _, h := range hits {
 		if r := sh.retireeIn(x, h.Strip); r != nil {
 			visit(r)

@@ -13,14 +13,17 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
-// Writes wait while a selector is matched under the shard's lock, and a regular expression can take any time. So only those
-// matchers run there that are known to be quick on the shard's present values. The rest are tried on each series that the
-// quick ones have selected, with no lock held.
+// Writes wait while a selector is matched under the shard's lock, and a regular expression can take any time. So an index runs
+// one there only on a few values, and leaves the others to index.Trials, which matches them with no lock held.
+//
+// What an index cannot do is left to a sieve, which builds the labels of each series that the index has selected.
 const (
-	// quickWork is in steps of package pattern, which take up to about 15 ns.
+	// quickWork is what a pattern on metric names may take under the lock, in steps of package pattern, of up to about 15 ns.
 	quickWork = 4 << 20
-	// quickMatchers each have a column in an index, of which it keeps only so many.
-	quickMatchers = 16
+	// indexedMatchers each have a column in an index, of which it keeps only so many.
+	indexedMatchers = 16
+	// maxAttempts bounds the attempts of a selection whose values come faster than its trials can match them.
+	maxAttempts = 5
 	// maxVerdicts bounds the values that a selection remembers having tried.
 	maxVerdicts = 4096
 	// selectSlice is how long a selection that is InSlices works without giving a series.
@@ -30,46 +33,40 @@ const (
 // ErrUnfinished is from a Selection that is InSlices. It has more series, but has found none for a while.
 var ErrUnfinished = errors.New("the selection is not finished")
 
-// divide returns the matchers that may run under the lock, and the rest.
-func (sh *Shard) divide(ms []*labels.Matcher) (quick, rest []*labels.Matcher) {
-	ms, rest = divideForStreams(ms)
-	if len(ms) <= quickMatchers && !slices.ContainsFunc(ms, isPattern) {
-		return ms, rest
+// divide returns the matchers for the indexes, and those for a sieve. A slow one is in both, since an index knows its prefixes.
+func (sh *Shard) divide(ms []*labels.Matcher) (indexed, sieved []*labels.Matcher) {
+	ms, sieved = divideForStreams(ms)
+	if len(ms) <= indexedMatchers && !slices.ContainsFunc(ms, isPattern) {
+		return ms, sieved
 	}
-	type priced struct {
-		*labels.Matcher
-		pattern.Cost
-	}
-	all := make([]priced, len(ms))
-	for i, m := range ms {
-		all[i].Matcher = m
-		if isPattern(m) {
-			all[i].Cost = pattern.OfMatcher(m)
+	if len(ms) > indexedMatchers {
+		// Those on the name come first, and then the equalities, since they select the least.
+		rank := func(m *labels.Matcher) int {
+			if onName(m) {
+				return int(m.Type) - int(labels.MatchNotRegexp) - 1
+			}
+			return int(m.Type)
 		}
+		ms = slices.Clone(ms)
+		slices.SortStableFunc(ms, func(a, b *labels.Matcher) int { return rank(a) - rank(b) })
+		sieved = append(sieved, ms[indexedMatchers:]...)
+		ms = ms[:indexedMatchers]
 	}
-	// Those on the name come first, since they say whose values the others meet.
-	rank := func(p priced) int {
-		if onName(p.Matcher) {
-			return int(p.Type) - int(labels.MatchNotRegexp) - 1
-		}
-		return int(p.Type)
-	}
-	slices.SortStableFunc(all, func(a, b priced) int { return rank(a) - rank(b) })
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
 	left := int64(quickWork)
-	for i, p := range all {
-		var work int64
-		if p.PerValue > 0 && !p.Slow() && i < quickMatchers {
-			work = p.Work(sh.valuesOf(p.Name, quick))
+	for _, m := range ms {
+		if isPattern(m) && onName(m) {
+			left -= sh.workOnNames(m, indexed)
+			if isSlow(m) || left < 0 {
+				sieved = append(sieved, m)
+				continue
+			}
 		}
-		if p.Slow() || work > left || i >= quickMatchers {
-			rest = append(rest, p.Matcher)
-		} else {
-			quick, left = append(quick, p.Matcher), left-work
+		indexed = append(indexed, m)
+		if isSlow(m) {
+			sieved = append(sieved, m)
 		}
 	}
-	return quick, rest
+	return indexed, sieved
 }
 
 // isPattern reports whether a matcher runs a regular expression. A tenant's boundary only compares a prefix.
@@ -78,21 +75,18 @@ func isPattern(m *labels.Matcher) bool {
 	return pattern.IsRegexp(m.Type) && !isBoundary
 }
 
-// valuesOf returns how many values of a label a matcher may meet in memory beside some others, and their length. The caller holds mu.
-func (sh *Shard) valuesOf(label string, ms []*labels.Matcher) (values, bytes int) {
-	add := func(n, length int) { values, bytes = values+n, bytes+length }
-	if label == segment.NameLabel {
-		sh.live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) { add(1, len(m.name)) })
-	} else {
-		sh.eachIndex(ms, func(m *metric, _ []*labels.Matcher) { add(m.Values(label, sh.indexSource())) })
-	}
-	if x := sh.limboOf(ms); x != nil {
-		add(x.Values(label, x))
-	}
-	return values, bytes
+func isSlow(m *labels.Matcher) bool { return isPattern(m) && pattern.OutlineOf(m).Slow() }
+
+// workOnNames returns the steps that a pattern takes on the names of the live metrics that pass some other matchers.
+func (sh *Shard) workOnNames(m *labels.Matcher, others []*labels.Matcher) (work int64) {
+	cost := pattern.OutlineOf(m).Cost
+	sh.reading(func() {
+		sh.live.eachMetric(others, func(m *metric, _ []*labels.Matcher) { work += cost.Work(1, len(m.name)) })
+	})
+	return work
 }
 
-// A sieve tries the matchers that do not run under the lock.
+// A sieve tries the matchers that an index does not.
 type sieve struct {
 	ms       []*labels.Matcher
 	matches  func(*labels.Matcher, string) bool
@@ -129,30 +123,63 @@ func (sel *Selection) InSlices() *Selection {
 	return sel
 }
 
-// prepare sets the slow matchers apart. Later calls do nothing.
-func (sel *Selection) prepare() {
-	if sel.prepared {
+// prepare divides the matchers, and lists the series that are in memory. It can return ErrUnfinished. Once it has succeeded,
+// later calls do nothing.
+func (sel *Selection) prepare() error {
+	if sel.inSlices {
+		sel.sliceBegan = time.Now()
+	}
+	if sel.begun {
+		return nil
+	}
+	if sel.attempts == 0 {
+		var sieved []*labels.Matcher
+		sel.ms, sieved = sel.sh.divide(sel.ms)
+		sel.addToSieve(sieved)
+	}
+	for !sel.begun {
+		if !sel.trials.Run(sel.sliceOver) {
+			return ErrUnfinished
+		}
+		sel.attempts++
+		isLast := sel.attempts == maxAttempts
+		if isLast {
+			sel.addToSieve(sel.ms)
+		}
+		sel.trials.Begin(isLast)
+		if err := sel.begin(); err != nil {
+			return sel.sh.wrap(err)
+		}
+	}
+	return nil
+}
+
+func (sel *Selection) addToSieve(ms []*labels.Matcher) {
+	if len(ms) == 0 {
 		return
 	}
-	sel.prepared = true
-	var rest []*labels.Matcher
-	matches := (*labels.Matcher).Matches
+	if sel.sieve == nil {
+		sel.sieve = &sieve{matches: matchByOutline, verdicts: map[verdict]bool{}}
+		sel.names = nil // A sieve needs all the labels.
+	}
 	if sel.trial != nil {
-		matches = sel.trial.matches
+		sel.sieve.matches = sel.trial.matches
 	}
-	sel.ms, rest = sel.sh.divide(sel.ms)
-	if len(rest) > 0 { // They need all the labels.
-		sel.sieve = &sieve{ms: rest, matches: matches, verdicts: map[verdict]bool{}}
-		sel.names = nil
+	sel.sieve.ms = append(sel.sieve.ms, ms...)
+}
+
+func matchByOutline(m *labels.Matcher, value string) bool {
+	if !isPattern(m) {
+		return m.Matches(value)
 	}
+	return pattern.OutlineOf(m).Matches(m, value)
 }
 
 // Next appends up to most series, and none only if there are no more.
 func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
-	if sel.inSlices {
-		sel.sliceBegan = time.Now()
+	if err := sel.prepare(); err != nil {
+		return dst, err
 	}
-	sel.prepare()
 	s := sel.sieve
 	if s == nil {
 		return sel.next(dst, most)
@@ -205,7 +232,7 @@ func (sel *Selection) NextWith(dst []Series, most int, between func() error) (_ 
 	}
 }
 
-// listEach is List for a selector that is not all quick.
+// listEach is List for a selector that needs a sieve.
 func (sh *Shard) listEach(l *Listing, ms []*labels.Matcher, mint, maxt int64, slivers map[segment.Key]bool) error {
 	scratch := WithoutBuckets()
 	sel := sh.Selection(ms, mint, maxt)

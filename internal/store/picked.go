@@ -37,9 +37,9 @@ type Picked struct {
 // the live series that are out of range.
 func (sel *Selection) Pick(p *Picked, most int) error {
 	p.clear()
-	sel.prepare()
-	if err := sel.begin(); err != nil {
-		return sel.sh.wrap(err)
+	if err := sel.prepare(); err != nil {
+		p.follow(sel)
+		return err
 	}
 	if sel.sieve != nil || sel.lists == nil || sel.live.series == 0 {
 		return sel.PickSeries(p, most)

@@ -60,7 +60,7 @@ func (sel *Selection) listLive(m *metric, ms []*labels.Matcher) {
 	src := sel.sh.indexSource()
 	l := &sel.live
 	var series int
-	l.hits, series = m.Select(l.hits, ms, src)
+	l.hits, series = m.Select(l.hits, ms, src, &sel.trials)
 	if series == 0 {
 		return
 	}

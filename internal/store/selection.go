@@ -31,13 +31,15 @@ type Selection struct {
 	names                         []string // the labels that are needed, or with classes.without those that are not; nil if all are
 	classes                       classes
 
-	sieve      *sieve // nil if all the matchers are quick
+	sieve      *sieve // nil if the indexes do all the matching
 	trial      *trial // nil unless it is for a deletion
 	inSlices   bool
 	sliceBegan time.Time
 
-	prepared, begun bool
-	*lists          // nil before the first Next and after the last
+	trials   index.Trials
+	attempts int // to list the series in memory
+	begun    bool
+	*lists   // nil before the first Next and after the last
 
 	listedUntil int64     // the newest time in the catalogs
 	catalogs    []catalog // those still to read, the newest last
@@ -109,10 +111,10 @@ func (sel *Selection) OnlyRetired() *Selection {
 	return sel
 }
 
-// next is Next for the quick matchers.
+// next is Next without the sieve.
 func (sel *Selection) next(dst []Series, most int) ([]Series, error) {
 	had := len(dst)
-	err := sel.begin()
+	var err error
 	for err == nil && len(dst)-had < most && sel.lists != nil {
 		room := most - (len(dst) - had)
 		if sel.live.series > 0 {
@@ -139,12 +141,23 @@ func (sel *Selection) appendRetired(dst []Series, most int) ([]Series, error) {
 		sel.taken += n
 		return append(dst, sel.ready[sel.taken-n:sel.taken]...), nil
 	}
-	clear(sel.ready)
-	sel.ready = sel.ready[:0]
-	sel.taken = 0
-	if len(sel.catalogs) > 0 {
-		return dst, sel.readPage()
+	if len(sel.catalogs) == 0 {
+		sel.release()
+		return dst, nil
 	}
+	sel.clearReady()
+	return dst, sel.readPage()
+}
+
+func (l *lists) clearReady() {
+	clear(l.ready)
+	l.ready = l.ready[:0]
+	l.taken = 0
+}
+
+// release drops all that sel has found.
+func (sel *Selection) release() {
+	sel.clearReady()
 	sel.live = liveList{hits: sel.live.hits[:0]}
 	sel.picked.follow(nil)
 	sel.picked = Picked{hits: sel.picked.hits, recent: sel.picked.recent}
@@ -155,7 +168,6 @@ func (sel *Selection) appendRetired(dst []Series, most int) ([]Series, error) {
 	}
 	sel.given = keySet{}
 	sel.classes.known = nil
-	return dst, nil
 }
 
 // Left estimates how many series are still to come, once Next has been called.
@@ -177,18 +189,23 @@ func (sel *Selection) Bytes() int64 {
 	return int64(len(sel.live.hits)*int(unsafe.Sizeof(index.Hit{})) + len(sel.ready)*int(unsafe.Sizeof(Series{})) + sel.given.bytes() + sel.classes.bytes)
 }
 
-// begin lists the series that are in memory, and finds the catalogs that hold the others. Later calls do nothing.
+// begin lists the series that are in memory, and finds the catalogs that hold the others. If that leaves trials pending, it
+// keeps nothing.
 func (sel *Selection) begin() error {
-	if sel.begun {
-		return nil
-	}
-	sel.begun = true
 	sel.lists = spareLists.Get().(*lists)
 	maxt := sel.maxt
 	if sel.allLive {
 		maxt = math.MaxInt64
 	}
 	files, mint, err := sel.sh.selectMemory(sel.mint, maxt, sel.listMemory)
+	if sel.trials.Pending() {
+		sel.release()
+		return nil
+	}
+	sel.begun = true
+	if sel.sieve != nil {
+		sel.ms = slices.DeleteFunc(slices.Clone(sel.ms), isSlow) // A page of a catalog could not be interrupted.
+	}
 
 	until, newest := int64(noSamples), uint64(0)
 	for i := 0; i < len(files) && err == nil; i++ {
@@ -241,7 +258,7 @@ func (sel *Selection) listLimbo() {
 	if x == nil {
 		return
 	}
-	hits, series := x.Select(sel.picked.hits[:0], sel.ms, x)
+	hits, series := x.Select(sel.picked.hits[:0], sel.ms, x, &sel.trials)
 	view := x.View(x)
 	sel.classify(&x.Metric, &view, x, series, true)
 	var classes [lane.Count]uint32

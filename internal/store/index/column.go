@@ -35,8 +35,9 @@ func borrow(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p))
 // be small, and give the collector no pointer to follow.
 type column struct {
 	dictionary
-	key  Key
-	idle int // removals since a query last used it
+	key   Key
+	idle  int // removals since a query last used it
+	order sortedCodes
 
 	bases postings // parallel to the table's rows
 	// Unless replaced is empty, it has the lanes of each pattern whose variants give the label a value, and lanes is parallel
@@ -94,7 +95,7 @@ func (c *column) extend(t *table, src Source) {
 	}
 	c.patterns = t.count()
 	if had == 0 { // Most columns hardly grow again.
-		c.texts = slices.Clone(c.texts)
+		c.bytes = slices.Clone(c.bytes)
 		c.ends = slices.Clone(c.ends)
 	}
 }
@@ -193,22 +194,36 @@ func (c *column) reach(t *table, code int32, limit int) int {
 	return n
 }
 
-// dictionary numbers texts in the order that they come.
-type dictionary struct {
-	seed  maphash.Seed
-	codes []int32 // open addressing by text; holds code+1; at most three quarters full
-	texts []byte  // end to end; only appended to
-	ends  []int   // by code
+// texts is a list that is only appended to, so a copy can be read with no lock.
+type texts struct {
+	bytes []byte // end to end
+	ends  []int  // by code
 }
 
-func (d *dictionary) len() int { return len(d.ends) }
+func (t *texts) len() int { return len(t.ends) }
 
-func (d *dictionary) text(code int32) string {
-	start := 0
-	if code > 0 {
-		start = d.ends[code-1]
+func (t *texts) start(code int32) int {
+	if code == 0 {
+		return 0
 	}
-	return borrow(d.texts[start:d.ends[code]])
+	return t.ends[code-1]
+}
+
+func (t *texts) text(code int32) string { return borrow(t.bytes[t.start(code):t.ends[code]]) }
+
+func (t *texts) bytesOf(codes codeSet) int {
+	n := t.start(codes.to) - t.start(codes.from)
+	for _, code := range codes.more {
+		n += len(t.text(code))
+	}
+	return n
+}
+
+// dictionary numbers texts in the order that they come.
+type dictionary struct {
+	texts
+	seed  maphash.Seed
+	codes []int32 // open addressing by text; holds code+1; at most three quarters full
 }
 
 // probe returns the place in codes that holds a text, or else would.
@@ -227,8 +242,8 @@ func (d *dictionary) intern(text string) (code int32) {
 	}
 	code = int32(d.len())
 	*p = code + 1
-	d.texts = append(d.texts, text...)
-	d.ends = append(d.ends, len(d.texts))
+	d.bytes = append(d.bytes, text...)
+	d.ends = append(d.ends, len(d.bytes))
 	if 4*d.len() > 3*len(d.codes) {
 		d.rehash()
 	}

@@ -155,24 +155,11 @@ func MatchesRef(src Source, r labelpool.Ref, ms []*labels.Matcher) bool {
 func (m *Metric) Names(src Source) (names []string) {
 	shapes := m.column(m.rows(src), Key{Names: true}, src)
 	seen := map[string]bool{"": true}
-	for name := range NamesIn(borrow(shapes.texts)) {
+	for name := range NamesIn(borrow(shapes.bytes)) {
 		if !seen[name] {
 			seen[name] = true
 			names = append(names, name)
 		}
 	}
 	return names
-}
-
-// Values returns the most values of a label that Select tries a matcher on, and their length.
-func (m *Metric) Values(label string, src Source) (values, bytes int) {
-	if len(m.Slots) > scanLimit {
-		c := m.column(m.rows(src), Key{Label: label}, src)
-		return c.len(), len(c.texts)
-	}
-	var capacity [scanLimit]Member
-	for _, member := range src.Members(capacity[:0], m.Slots) {
-		bytes += len(src.Get(member.Labels, label))
-	}
-	return len(m.Slots), bytes
 }

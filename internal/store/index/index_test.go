@@ -96,7 +96,7 @@ func TestTheIndexAgreesWithPrometheusWhileSeriesComeAndGo(t *testing.T) {
 			}
 			var ms []*labels.Matcher
 			for range rng.IntN(4) {
-				ms = append(ms, labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), name(), value()+[]string{"", "", ".*", "|7"}[rng.IntN(4)]))
+				ms = append(ms, labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), name(), value()+[]string{"", "", ".*", "|7", ".+", "[0-3].*|a"}[rng.IntN(6)]))
 			}
 			want := slices.DeleteFunc(slices.Clone(m.Slots), func(slot uint32) bool { return !labels.Selector(ms).Matches(s.lsets[slot]) })
 			where := fmt.Sprintf("seed %d, round %d: %v", seed, round, ms)
@@ -107,9 +107,22 @@ func TestTheIndexAgreesWithPrometheusWhileSeriesComeAndGo(t *testing.T) {
 	}
 }
 
+// attempt repeats a read until it leaves nothing pending. No expression is quick enough to run at once.
+func attempt(read func(*Trials)) {
+	var ts Trials
+	for read(&ts); ts.Pending(); read(&ts) {
+		for !ts.Run(func() bool { return true }) {
+		}
+	}
+}
+
 func checkSelect(t *testing.T, m *Metric, s *model, ms []*labels.Matcher, by []string, want []uint32, where string) {
 	const first = 5
-	hits, series := m.Select(nil, ms, s)
+	var (
+		hits   []Hit
+		series int
+	)
+	attempt(func(ts *Trials) { hits, series = m.Select(nil, ms, s, ts) })
 	require.Len(t, want, series, where)
 	inOrder := slices.IsSortedFunc(hits, func(a, b Hit) int {
 		return cmp.Or(cmp.Compare(a.Scrape, b.Scrape), cmp.Compare(a.Strip.Serial, b.Strip.Serial))
@@ -153,7 +166,7 @@ func checkDistinct(t *testing.T, m *Metric, s *model, ms []*labels.Matcher, key 
 			want[textOf(slot)] = true
 		}
 	}
-	m.Distinct(key, ms, s, func(text string, strip head.StripID, lanes lane.Mask) (taken bool) {
+	m.Distinct(key, ms, s, nil, func(text string, strip head.StripID, lanes lane.Mask) (taken bool) {
 		for i := range lanes.All() {
 			slot := s.strips[strip.Serial][i]
 			if _, matches := slices.BinarySearch(matching, slot); !matches || text != textOf(slot) {
