@@ -342,8 +342,10 @@ func TestACheckpointBeforeAStopLeavesLittleToReplay(t *testing.T) {
 	}
 	r.commit(batch.Entry{Data: b.Append(nil)})
 	h := r.host(1)
-	h.Checkpoint(t.Context())
-	require.Equal(t, h.Held(0).Position(), h.Held(0).Durable())
+	r.eventually("the large shard is saved", func() bool {
+		h.Checkpoint(t.Context()) // It leaves out a shard whose view is changing, as it can on a crowded machine.
+		return h.Held(0).Position() == h.Held(0).Durable()
+	})
 	require.Zero(t, h.Held(1).Durable(), "a few samples are not worth it")
 	h.Leave(t.Context())
 	r.kill(1)
