@@ -39,3 +39,25 @@ func TestAJoinedSumOfBothSignsNeedsItsTermsOnlyIfItCancels(t *testing.T) {
 		}
 	}
 }
+
+// The gateway finishes many groups in chunks. Here the first chunk has a rest for each group, and so more series than groups.
+func TestAJoinedSumOfManyGroupsKeepsEachOnce(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	for pod := range 5000 {
+		name := fmt.Sprintf("%04d", pod)
+		w.write(labels.FromStrings("__name__", "info", "pod", name, "node", name), promql.FPoint{T: noon, F: 1})
+		w.write(labels.FromStrings("__name__", "m", "pod", name, "i", "0"), promql.FPoint{T: noon, F: float64(pod) + 0.1})
+		if pod < 100 {
+			w.write(labels.FromStrings("__name__", "m", "pod", name, "i", "1"), promql.FPoint{T: noon, F: 1e-3 / 3})
+		}
+	}
+	for _, query := range []string{
+		`topk(5, sum by (node) (m * on (pod) group_left (node) info))`,
+		`topk(5, sum(m and on (pod) info))`,
+		`topk(5, sum by (p) (label_replace(m, "p", "$1", "pod", "(.).*")))`,
+	} {
+		res := w.gateway(engine.Config{}).check(engine.Request{Query: query, End: noon})
+		require.Contains(t, res.Trace.Leaves[0].Expr, "sum by", "the first split holds")
+	}
+}

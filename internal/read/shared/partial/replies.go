@@ -127,7 +127,11 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 		err error
 	}
 	capacity := make(promql.Matrix, len(groups))
-	all.Matrix, all.Bands = capacity[:0], r.newBands()
+	all.Matrix = capacity[:0]
+	if r.head.hasRests() { // A chunk can have more series than groups, and would overwrite the next chunk's.
+		all.Matrix = make(promql.Matrix, 0, len(groups))
+	}
+	all.Bands = r.newBands()
 	for _, c := range fan.Map(len(groups), r.nanosEach(), func(lo, hi int) chunk {
 		f := finisher{Result: Result{Matrix: capacity[lo:lo:hi], Bands: r.newBands()}, leaf: all.leaf, grid: all.grid, sieve: r.sieve, charge: chargeInTurn}
 		f.withRests = r.head.hasRests()
