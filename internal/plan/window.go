@@ -16,10 +16,10 @@ const OpenWindow = 75_000
 
 // Window says which evaluation times a summary keeps. All fields are milliseconds.
 type Window struct {
-	// Step and Phase give the stored times: t mod Step = Phase. With a Step of 0 there is only the open window.
+	// Step and Phase give the stored times: t mod Step = Phase. With a Step of 0 nothing is stored.
 	Step  int64 `json:"step_ms"`
 	Phase int64 `json:"phase_ms"`
-	// Span is how far before the edge the stored times begin.
+	// Span is how far before the edge the stored times begin. With a Step of 0, any instant in it is answered.
 	Span int64 `json:"span_ms"`
 	// The edge is Until if that is not 0, and otherwise Lag before now.
 	Lag   int64 `json:"lag_ms,omitempty"`
@@ -51,11 +51,19 @@ func (w Window) OnGrid(g leaf.Grid) bool {
 	return w.Step > 0 && leaf.Mod(g.Start, w.Step) == w.Phase && (g.N <= 1 || g.Step%w.Step == 0)
 }
 
+// OpenSpan returns how far before the edge any instant is answered, on the grid or not.
+func (w Window) OpenSpan() int64 {
+	if w.Step == 0 {
+		return OpenWindow + w.Span
+	}
+	return OpenWindow
+}
+
 // Reaches reports whether a fully warm summary with this window could answer g. A live window also answers steps that
 // are still in the future. It is a guide for choosing; only a shard's attestation makes an answer safe.
 func (w Window) Reaches(g leaf.Grid, now int64) bool {
 	edge := w.Edge(now)
-	if g.N == 1 && w.Until == 0 && g.Start >= edge-OpenWindow && (w.Live() || g.Start <= edge+OpenWindow) {
+	if g.N == 1 && w.Until == 0 && g.Start >= edge-w.OpenSpan() && (w.Live() || g.Start <= edge+OpenWindow) {
 		return true
 	}
 	return w.OnGrid(g) && g.Start >= edge-w.Span && (w.Live() || g.End() <= edge)
@@ -66,8 +74,10 @@ func (w Window) Contains(o Window) bool {
 	switch {
 	case (w.Until == 0) != (o.Until == 0):
 		return false
-	case o.Step == 0:
-		return w.Lag == o.Lag
+	case o.Step == 0 && w.Lag == o.Lag:
+		return w.OpenSpan() >= o.OpenSpan()
+	case o.Step == 0: // The further OpenWindow leaves an aging request time to earn its next summary.
+		return w.Live() && w.OpenSpan() >= o.Lag+o.OpenSpan()+2*OpenWindow
 	}
 	return w.Step > 0 && leaf.Mod(o.Phase, w.Step) == w.Phase && (o.Span == 0 || o.Step%w.Step == 0) &&
 		w.Edge(0) >= o.Edge(0) && w.Edge(0)-w.Span <= o.Edge(0)-o.Span
@@ -85,6 +95,8 @@ func (w Window) String() string {
 	text := "instants"
 	if w.Step > 0 {
 		text = fmt.Sprintf("%s at %s", duration(w.Span), duration(w.Step))
+	} else if w.Span > 0 {
+		text = fmt.Sprintf("instants of the last %s", duration(w.Span))
 	}
 	if w.Phase != 0 {
 		text += "+" + duration(w.Phase).String()

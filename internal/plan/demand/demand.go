@@ -15,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/bounded"
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -63,6 +64,8 @@ type Config struct {
 	Now  func() time.Time
 	// Skew is how far the nodes' clocks, with which windows move, are ahead of Now. It may be nil.
 	Skew func() time.Duration
+	// Level is the cluster's. If it is nil, that is the newest.
+	Level func() level.Level
 	// Memory bounds the heavy leaves in the table, in bytes. 0 is no limit.
 	Memory int64
 }
@@ -113,6 +116,9 @@ func New(cfg Config) *Table {
 	if cfg.Plan == nil {
 		cfg.Plan = func() *plan.Plan { return nil }
 	}
+	if cfg.Level == nil {
+		cfg.Level = func() level.Level { return level.Newest }
+	}
 	templates := bounded.New[*template](maxTemplates, cfg.Memory/2)
 	sizes, _ := simplelru.NewLRU[string, measurement](maxTemplates, nil) // it fails only for a size below 1
 	counts, _ := simplelru.NewLRU[string, int64](maxTemplates, nil)
@@ -129,7 +135,7 @@ func (t *Table) Record(o Observation) {
 		return
 	}
 	now := t.cfg.Now().UnixMilli()
-	windows := WindowsWithin(o.Request, o.Grid, o.Course, now)
+	windows := t.Windows(o.Request, o.Grid, o.Course, now)
 	if o.Grid.N == 1 && o.Request.End() > now+liveInstant { // It may wait for its time to come, as an @ does.
 		o.Course.Pinned = true
 	}
@@ -172,7 +178,7 @@ func (t *Table) hit(o Observation, answered *plan.Summary, now int64) {
 		hit = &Hit{ID: o.Summary}
 		t.hits[o.Summary] = hit
 	}
-	use, work, sum := Use{Requests: 1, Dashboards: []string{o.Dashboard}}, exactWork(o), t.totalOfLocked(o.Summary, now)
+	use, work, sum := Use{Requests: 1, Dashboards: []string{o.Dashboard}}, savedWork(o, answered == nil || answered.Window.OnGrid(o.Grid)), t.totalOfLocked(o.Summary, now)
 	if o.Standby {
 		use.Requests = 0
 	}
@@ -223,7 +229,7 @@ func (t *Table) count(u unmet) {
 	end := o.Grid.End() + o.Course.After
 	n := Need{
 		Use:   Use{Requests: 1, Dashboards: []string{o.Dashboard}},
-		First: end, Last: end, Series: o.Series, Groups: o.Groups, Work: exactWork(o),
+		First: end, Last: end, Series: o.Series, Groups: o.Groups,
 	}
 	if o.Summary == 0 && !o.Standby {
 		n.Misses = 1
@@ -232,6 +238,7 @@ func (t *Table) count(u unmet) {
 	tm := t.template(o, sliding, now)
 	want := func(w plan.Window, proven, doubtful bool) {
 		n.Window = w
+		n.Work = savedWork(o, w.Step > 0)
 		n.Proven = proven
 		n.Doubtful = doubtful
 		n.Costly = w.Live() && o.Summary == 0 && o.Dashboard != "" && (o.Slow || o.Samples >= costlyMiss)
@@ -256,6 +263,9 @@ func (t *Table) count(u unmet) {
 		if !u.suited() {
 			want(sliding, o.Proven && sliding.Live(), !sliding.Live())
 		}
+	case sliding.Step == 0 && sliding.Span > 0:
+		want(sliding, o.Proven || u.fitted(), false)
+		remember()
 	case follows:
 		if o.Grid.N == 1 || !sliding.Live() {
 			remember()
@@ -265,7 +275,7 @@ func (t *Table) count(u unmet) {
 		want(fixed, false, false)
 		want(sliding, true, false)
 	case u.fitted() && fixed.Until <= now: // it is about to slide out of that one
-		if o.Grid.N == 1 && t.movesOn(o.Leaf, fixed, sliding, now) {
+		if o.Grid.N == 1 && u.by.Window.OpenSpan() == plan.OpenWindow && t.movesOn(o.Leaf, fixed, sliding, now) {
 			remember()
 		} else {
 			want(fixed, true, false)
@@ -288,12 +298,13 @@ func (t *Table) movesOn(l *leaf.Leaf, fixed, sliding plan.Window, now int64) boo
 	return ofThisAge > ofThisTime && t.seen.count(key(sliding.Lag-2*minute, fixed.Until), now) == 0
 }
 
-func exactWork(o Observation) int64 {
+// savedWork is what a summary saves one request. stored says that the summary has the request's times as steps.
+func savedWork(o Observation, stored bool) int64 {
 	const perRequest = 5000 // for a selection on each shard
 	if o.Standby {
 		return perRequest
 	}
-	return perRequest + Work(o.Series, o.Grid.End()-o.Grid.Start, o.Leaf.Reach)
+	return perRequest + Saved(o.Series, o.Grid.End()-o.Grid.Start, o.Leaf.Reach, stored)
 }
 
 // need counts n for l, or for the lifted leaf that stands for l.

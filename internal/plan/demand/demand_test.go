@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/wire"
@@ -101,15 +102,24 @@ func TestARecapRepeatsOnlyWhatIsKnownToBeRecent(t *testing.T) {
 }
 
 func TestDelayedRulesEarnNoSummaryOfOneTime(t *testing.T) {
+	checkDelayedRules(t, level.Mended, 0)
+	checkDelayedRules(t, level.Newest, 2*hour)
+}
+
+// checkDelayedRules asks for times that are about to slide out of a summary of instants with some lag.
+func checkDelayedRules(t *testing.T, reached level.Level, lag int64) {
 	o := missOf("pallets")
 	delta := plan.Empty().Next(noon)
-	o.Summary = delta.Add(plan.Empty(), o.Leaf, plan.Window{}, "")
+	o.Summary = delta.Add(plan.Empty(), o.Leaf, plan.Window{Lag: lag}, "")
 	p, err := plan.Empty().Apply(delta)
 	require.NoError(t, err)
 	var now int64
-	table := New(Config{Plan: func() *plan.Plan { return p }, Now: func() time.Time { return time.UnixMilli(now) }})
+	table := New(Config{
+		Plan: func() *plan.Plan { return p }, Now: func() time.Time { return time.UnixMilli(now) },
+		Level: func() level.Level { return reached },
+	})
 	wantsItsTime := func(at, delay int64) bool {
-		now = at + delay
+		now = at + lag + delay
 		o.Grid = leaf.Instant(at)
 		o.Request = o.Grid
 		table.Record(o)
@@ -129,7 +139,7 @@ func TestDelayedRulesEarnNoSummaryOfOneTime(t *testing.T) {
 }
 
 func TestALoadedRuleEarnsOneSlidingSummaryAtOnce(t *testing.T) {
-	for _, offset := range []int64{0, minute, 10 * minute} {
+	for offset, window := range map[int64]plan.Window{0: {}, minute: {Span: recentPast}, hour: {Span: recentPast}, 2 * hour: {Lag: 2 * hour}} {
 		table, o := newTable(), missOf("pallets")
 		o.Recurring = true
 		o.Grid = leaf.Instant(noon - offset)
@@ -138,6 +148,19 @@ func TestALoadedRuleEarnsOneSlidingSummaryAtOnce(t *testing.T) {
 		needs := table.Digest().Needs
 		require.Len(t, needs, 1)
 		require.True(t, needs[0].Proven)
-		require.Equal(t, plan.Window{Lag: offset}, needs[0].Window)
+		require.Equal(t, window, needs[0].Window)
 	}
+}
+
+func TestAnInstantIsCreditedOnlyWithFindingItsSeries(t *testing.T) {
+	saved := func(reach int64, g leaf.Grid) int64 {
+		table, o := newTable(), missOf("pallets")
+		l := *o.Leaf
+		l.Reach = reach
+		table.Record(Observation{Leaf: leaf.New(l), Grid: g, Request: g, Series: 1000})
+		return table.Digest().Needs[0].Work
+	}
+	panel := missOf("pallets").Grid
+	require.Equal(t, saved(minute, leaf.Instant(noon)), saved(hour, leaf.Instant(noon)))
+	require.Less(t, 2*saved(minute, panel), saved(hour, panel))
 }

@@ -63,9 +63,9 @@ func (n *Need) Add(o *Need) {
 }
 
 // Verbatim returns the need of a fixed window, for an n whose requests have all been for the same time, or nil unless
-// it is for instants. A window of instants would stop reaching them within a minute or so, perhaps before the next request can say so.
+// it is for instants with no span. Such a window would stop reaching them within a minute or so, perhaps before the next request can say so.
 func (n *Need) Verbatim() *Need {
-	if n.Window.Step != 0 {
+	if n.Window.Step != 0 || n.Window.Span != 0 {
 		return nil
 	}
 	fixed := *n
@@ -78,7 +78,7 @@ func (n *Need) Verbatim() *Need {
 type Hit struct {
 	ID plan.ID
 	Use
-	Work int64 // what the requests would have cost on the exact path, in samples
+	Work int64 // what the summary has saved the requests, in samples
 	Breadth
 }
 

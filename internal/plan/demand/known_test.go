@@ -17,13 +17,13 @@ import (
 func TestKnownAnInstantBesideAnotherGetsNoNextWindow(t *testing.T) {
 	o := missOf("pallets")
 	delta := plan.Empty().Next(noon)
-	o.Summary = delta.Add(plan.Empty(), o.Leaf, plan.Window{}, "")
+	o.Summary = delta.Add(plan.Empty(), o.Leaf, plan.Window{Lag: 2 * hour}, "")
 	p, err := plan.Empty().Apply(delta)
 	require.NoError(t, err)
 	var now int64
 	table := New(Config{Plan: func() *plan.Plan { return p }, Now: func() time.Time { return time.UnixMilli(now) }})
 	getsNextWindow := func(at int64) bool {
-		now = at + 55*second
+		now = at + 2*hour + 55*second
 		o.Grid = leaf.Instant(at)
 		o.Request = o.Grid
 		table.Record(o)

@@ -50,10 +50,15 @@ func (s Size) parts(l *leaf.Leaf, d cluster.Directory) int64 {
 	return int64(math.Ceil(float64(s.Groups) * shards * (1 - math.Pow(1-1/shards, each))))
 }
 
-// Work estimates the samples that a repeated request reads with no summary. Most are refreshes, for which the cache leaves
+// Saved estimates the work, in samples, that a summary saves a repeated request. Most are refreshes, for which the cache leaves
 // only the newest steps, so the length of the range counts for little. What one request did read is no guide.
-func Work(series, length, reach int64) int64 {
+//
+// Unless the request's times are stored, the summary reads the same samples as the exact path, and saves only finding the series.
+func Saved(series, length, reach int64, stored bool) int64 {
 	const refreshesPerLoad, perSeries = 16, 64 // finding a series costs as much as reading that many of its samples
+	if !stored {
+		return series * perSeries
+	}
 	return series * ((length/refreshesPerLoad+min(length, minute)+reach)/assumedInterval + perSeries)
 }
 

@@ -1,6 +1,7 @@
 package demand
 
 import (
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 )
@@ -17,6 +18,8 @@ const (
 	// horizon is a little over the longest steady pause between the requests of a shape that keeps missing. A request's next
 	// summary is asked for that long before its present one stops reaching it.
 	horizon = 3 * minute
+	// recentPast is the span of the window that serves instants of all ages up to an hour.
+	recentPast = 65 * minute
 )
 
 // Windows is WindowsWithin for a leaf that is read at the request's own times.
@@ -50,6 +53,17 @@ func WindowsWithin(request, g leaf.Grid, c leaf.Course, now int64) []plan.Window
 		return []plan.Window{sliding}
 	}
 	return []plan.Window{fixed, sliding}
+}
+
+// Windows is WindowsWithin, but gives all instants of the recent past one window. A summary of instants is only a list of series,
+// so one for "2m ago" and one for "5m ago" would each be a copy of the same.
+func (t *Table) Windows(request, g leaf.Grid, c leaf.Course, now int64) []plan.Window {
+	windows := WindowsWithin(request, g, c, now)
+	recent, sliding := plan.Window{Span: recentPast}, windows[len(windows)-1]
+	if !c.Pinned && sliding.Lag > 0 && recent.Contains(sliding) && t.cfg.Level() >= level.Grown {
+		return []plan.Window{recent}
+	}
+	return windows
 }
 
 // followsClock reports whether a leaf moves with a request that ends now, or did when its last step was due.

@@ -103,3 +103,31 @@ func TestALeaderWhoseClockIsBehindGrantsPastTimes(t *testing.T) {
 		w.earnOn(sumOf("m"), leaf.Between(end-3600_123, end, 20_000))
 	})
 }
+
+func TestInstantsOfTheLastHourShareOneSummary(t *testing.T) {
+	run(t, 2, func(w *world) {
+		w.pass(20*time.Minute, func(second int) {
+			age := time.Duration(second*37%3600) * time.Second
+			hit := w.ask(sumOf("m"), leaf.Instant(time.Now().Add(-age).UnixMilli()))
+			require.True(w, hit || second < 30, "a miss of %s ago, after %d s", age, second)
+		})
+		require.Len(w, w.plan.All(), 1)
+		require.LessOrEqual(w, w.added[sumOf("m").String()], 2, "at most one of the present came first")
+	})
+}
+
+func TestARepeatedInstantStaysServedAsItAges(t *testing.T) {
+	for _, age := range []time.Duration{0, 50 * time.Second, 10 * time.Minute, 59 * time.Minute} {
+		for _, pause := range []int{7, 100} {
+			run(t, 2, func(w *world) {
+				at := leaf.Instant(time.Now().Add(-age).UnixMilli())
+				w.pass(75*time.Minute, func(second int) {
+					if second%pause == 0 {
+						hit := w.ask(sumOf("m"), at)
+						require.True(w, hit || second < 2*pause+30, "a miss after %d s, at first %s old", second, age)
+					}
+				})
+			})
+		}
+	}
+}

@@ -129,7 +129,7 @@ func (r *planRound) credit(w *want, window plan.Window) bool {
 	if s != nil {
 		u, work := r.usage[s.ID], int64(w.work.at(r.now))
 		if w.Series == 0 { // its queries were refused or timed out, and only the nodes know its size
-			work += w.Requests * demand.Work(u.total().Series/warmCopies(r.fleet.Map), window.Span, w.leaf.Reach)
+			work += w.Requests * demand.Saved(u.total().Series/warmCopies(r.fleet.Map), window.Span, w.leaf.Reach, window.Step > 0)
 		}
 		u.use(w.Dashboards, work, w.recent[0])
 		r.wants.ripe.Remove(w.Key)

@@ -71,7 +71,7 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Defer(writer.Close)
 	writer.Register(p.Server)
 
-	table := demand.New(demand.Config{Plan: agent.Plan, Skew: agent.Skew, Memory: cfg.Memory / 16})
+	table := demand.New(demand.Config{Plan: agent.Plan, Skew: agent.Skew, Level: ruleCluster{agent: agent}.Level, Memory: cfg.Memory / 16})
 	version, revision := process.Build()
 	reach := &health{process: p, agent: agent}
 	doubted := &doubts{currentMap: agent.Map, hasLeader: agent.Connected, silentAmong: reach.silentAmong}

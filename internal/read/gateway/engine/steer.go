@@ -111,7 +111,7 @@ func (e *Engine) shapesOf(q *query, req Request) (shapes []Shape) {
 	for _, part := range q.Parts {
 		grid, _ := part.Grids(root)
 		course := q.Course(part, root)
-		windows := demand.WindowsWithin(root, grid, course, now)
+		windows := e.cfg.Demand.Windows(root, grid, course, now)
 		if course.Pinned && grid.End() <= now {
 			windows = windows[:1]
 		}

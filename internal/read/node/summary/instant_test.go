@@ -25,7 +25,7 @@ func TestInstantsStayRightWhileTheirSamplesChange(t *testing.T) {
 				overTime("_", lookback, leaf.None), overTime("rate(_[5m])", 5*minute, leaf.None), overTime("increase(_[30m]) * 2", 30*minute, leaf.Sum),
 				overTime(oracle.Pick(h.Rand, "avg", "min", "max", "count", "sum")+"_over_time(_[2m])", 2*minute, leaf.None),
 			} {
-				h.add(l, plan.Window{Lag: oracle.Pick(h.Rand, 0, 0, 0, 5*minute)})
+				h.add(l, oracle.Pick(h.Rand, plan.Window{}, plan.Window{}, plan.Window{Span: 20 * minute}, plan.Window{Lag: 5 * minute}))
 			}
 			for range 100 {
 				h.clock.Add(h.Int64N(20 * second))
@@ -39,7 +39,7 @@ func TestInstantsStayRightWhileTheirSamplesChange(t *testing.T) {
 					h.sweep(h.now() - 4*minute)
 				}
 				for _, s := range h.Plan().All() {
-					at := s.Window.Edge(h.now()) + 5*second - h.Int64N(25*second)
+					at := s.Window.Edge(h.now()) + 5*second - h.Int64N(25*second+s.Window.Span)
 					require.NoError(t, h.compare(h.read(s.ID, s.Leaf, leaf.Instant(at))))
 				}
 			}
@@ -58,4 +58,19 @@ func TestMembersWithoutLabelsStillServeARanking(t *testing.T) {
 	w.clock.Add(20 * second)
 	w.served(id, leaf.New(top), leaf.Instant(w.now()))
 	w.served(id, leaf.New(top), w.last(2*minute, step))
+}
+
+func TestASummaryOfRecentInstantsHasTheSeriesThatHaveGone(t *testing.T) {
+	f, l := newPodFleet(t, 3), filtered(sumOf(false), []string{"pod"})
+	id := f.add(l, plan.Window{Span: 30 * minute})
+	f.settle()
+	for round := range 40 {
+		f.replacePod(round % 3)
+		f.scrape()
+		f.settle()
+		for _, age := range []int64{0, 7 * minute, 23 * minute, 31 * minute} {
+			f.served(id, l, leaf.Instant(f.now()-age))
+		}
+	}
+	require.False(t, f.read(id, l, leaf.Instant(f.now()-35*minute)).whole())
 }

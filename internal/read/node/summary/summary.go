@@ -118,7 +118,7 @@ func (s *summary) start() int64 {
 }
 
 // openFrom returns the oldest instant that the open window answers.
-func (s *summary) openFrom() int64 { return s.edge() - plan.OpenWindow - margin }
+func (s *summary) openFrom() int64 { return s.edge() - s.window.OpenSpan() - margin }
 
 // steps returns the stored times in [from, to]. Neither bound may be far outside the window, unless from > to.
 func (s *summary) steps(from, to int64) leaf.Grid {
