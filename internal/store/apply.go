@@ -17,12 +17,13 @@ import (
 
 // scratch is the memory that one Apply needs.
 type scratch struct {
-	batch  batch.Batch
-	result batch.Result
-	stored windows
-	scrape head.Scrape
-	ahead  lookahead
-	view   entryView // only while it is in use
+	batch   batch.Batch
+	result  batch.Result
+	stored  windows
+	scrape  head.Scrape
+	ahead   lookahead
+	defined definitions
+	view    entryView // only while it is in use
 }
 
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
@@ -99,7 +100,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	defer x.stored.reset()
 	x.stored.evidence = sh.readEvidence(b.Evidence)
 	if len(b.Defines) > 0 {
-		sh.define(b, res)
+		sh.define(x, res)
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
 	if len(b.Runs) == 0 {
@@ -115,7 +116,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 func (sh *Shard) endWrites() {
 	sh.chooser.EndEntry()
 	for _, slot := range sh.returned {
-		sh.live.at(slot).returned = false
+		sh.live.at(slot).mark(cameBack, false)
 	}
 	sh.returned = nil
 	sh.live.writes.End()
@@ -129,7 +130,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	} else if s == nil {
 		return batch.UnknownRef
 	}
-	s.idle = 0
+	s.setIdle(0)
 	if !sh.retains(t) {
 		return batch.TooOld
 	}
@@ -141,7 +142,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 		}
 	}
 	if t < sh.horizon.Time {
-		if cause, settled := checkOld(&stored.evidence, s.key, t, v, h); settled {
+		if cause, settled := checkOld(&stored.evidence, sh.live.keyAt(ref.Slot()), t, v, h); settled {
 			return cause
 		}
 	}
@@ -152,7 +153,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if h == nil {
 		sh.unflushed += int64(sh.arena.Append(&s.buffer, t, v))
 	} else {
-		sh.unflushed += int64(sh.extra(s).Histograms.Append(t, h))
+		sh.unflushed += int64(sh.extra(ref.Slot()).Histograms.Append(t, h))
 	}
 	return 0
 }
@@ -170,16 +171,16 @@ func (sh *Shard) mayAppend(t int64) bool {
 // It returns true if it has changed only the series' beat, and what a sample of that metric and time changes once for all. A
 // sibling that had the same beat then needs nothing but the new one. Whatever is added here must keep that true.
 func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histogram.FloatHistogram) (shared bool) {
-	s.idle = 0
+	s.setIdle(0)
 	isRecounted := (s.is(unusual) || value.IsStaleNaN(v)) && sh.mayChangeCounts(t)
 	if s.staysSteady(t) && !isRecounted { // Nearly all do, and the rest of this function then comes to the same.
 		s.gap = int32(t - s.newest)
 		s.setNewest(t)
 		isBehind := sh.arrivals.note(slot, t, s.gap)
-		return !sh.live.writes.Note(s.metric, slot, t) && !isBehind
+		return !sh.live.writes.Note(sh.live.metricAt(s, slot), slot, t) && !isBehind
 	}
 	isFirst := s.newest == noSamples
-	s.advance(t)
+	sh.advance(s, slot, t)
 	isBehind := sh.arrivals.note(slot, t, s.gap)
 	if s.is(replicated | aStream) {
 		sh.noteStreamSample(s, slot, t, v, h, true)
@@ -192,9 +193,9 @@ func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histo
 }
 
 // advance gives a series a new newest time.
-func (s *series) advance(t int64) {
+func (st *state) advance(s *series, slot uint32, t int64) {
 	if s.newest == noSamples {
-		s.oldest = t
+		st.setOldest(slot, t)
 	}
 	s.keepBeat(segment.GapBetween(s.newest, t))
 	s.setNewest(t)
@@ -217,38 +218,39 @@ func (s *series) last() (t int64, v float64, ok bool) {
 // tellAppend tells readers that a series has new samples after its newest, from t on.
 // Its result is as that of noteAppend.
 func (sh *Shard) tellAppend(s *series, slot uint32, t int64) (shared bool) {
-	shared = !s.returned && !s.is(isWatched)
-	if s.returned {
+	shared = !s.returned() && !s.is(isWatched)
+	if s.returned() {
 		sh.noteRewrite(slot, t)
 	}
 	if s.is(isWatched) {
 		s.traits &^= isWatched
 		sh.logSurprise(slot, t)
 	}
-	listed := sh.live.writes.Note(s.metric, slot, t)
+	listed := sh.live.writes.Note(sh.live.metricAt(s, slot), slot, t)
 	return shared && !listed
 }
 
-func (sh *Shard) extra(s *series) *head.Extra {
-	e := sh.extras[s.key]
+func (sh *Shard) extra(slot uint32) *head.Extra {
+	key := sh.live.keyAt(slot)
+	e := sh.extras[key]
 	if e == nil {
 		if sh.extras == nil {
 			sh.extras = map[segment.Key]*head.Extra{}
 		}
 		e = new(head.Extra)
-		sh.extras[s.key] = e
-		sh.setHasExtra(s, true)
+		sh.extras[key] = e
+		sh.setHasExtra(sh.live.at(slot), true)
 	}
 	return e
 }
 
 func (sh *Shard) noteRewrite(slot uint32, t int64) {
 	s := sh.live.at(slot)
-	if s.returned {
+	if s.returned() {
 		sh.returned = append(sh.returned, slot)
 	}
 	id, index := sh.live.id(slot), sh.history.Last.Index
 	if !sh.rewrites.Again(index, id, t, t) { // Building the labels takes longer than all the rest.
-		sh.rewrites.Add(sh.live.metrics[s.metric].name, index, id, Rewrite{Series: sh.live.handle(slot), MinT: t, MaxT: t})
+		sh.rewrites.Add(sh.metricOf(slot).name, index, id, Rewrite{Series: sh.live.handle(slot), MinT: t, MaxT: t})
 	}
 }

@@ -98,7 +98,7 @@ func (sh *Shard) vitals(slot uint32) Vitals {
 
 // timesOf is vitals without the labels.
 func (sh *Shard) timesOf(slot uint32) Vitals {
-	s := sh.live.at(slot)
+	s := sh.live.heldAt(slot)
 	v := Vitals{Oldest: s.oldest, Newest: s.newest, Opened: sh.arrivals.since}
 	latest := sh.latestStream(slot)
 	v.Stale, v.Gap = sh.ending(latest)

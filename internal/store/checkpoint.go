@@ -31,10 +31,27 @@ type capture struct {
 	demand    tailDemand
 }
 
-// captureLists is the memory of a capture's two lists of series, which the next can use again.
+// captureLists is the memory of a capture's lists of series, which the next can use again.
 type captureLists struct {
-	saved   []savedSeries
+	records liveSet
 	written []written
+}
+
+// reserve makes room for the records of a live set of some size, and touches that: getting new memory takes longer than filling it.
+func (lists *captureLists) reserve(slots, series, cohorts int) {
+	l := &lists.records
+	l.places = touched(l.places, slots)
+	l.series = touched(l.series, series)
+	l.identities = touched(l.identities, series)
+	l.cohorts = touched(l.cohorts, cohorts)
+}
+
+func touched[T any](list []T, n int) []T {
+	if len(list) < n+n/64 {
+		list = make([]T, n+n/16)
+		clear(list)
+	}
+	return list
 }
 
 // written is a series that may have samples in a capture.
@@ -44,7 +61,7 @@ type written struct {
 }
 
 // Checkpoint captures the shard's state and writes the samples that are in no file yet. Apply waits only for the
-// capture, which copies 80 bytes a series. After a failed write the samples stay in memory, packed, for the next try.
+// capture, which copies 60 bytes a series. After a failed write the samples stay in memory, packed, for the next try.
 func (sh *Shard) Checkpoint() (*Checkpoint, error) {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
@@ -103,17 +120,28 @@ func (s *Store) compress(st *snapshot) []byte {
 }
 
 func (sh *Shard) capture() (*capture, error) {
-	// Getting new memory takes longer than filling it, so that comes before the lock.
-	usage := sh.Usage()
-	n := int(usage.Series + usage.Streams)
-	n += n / 16
+	var slots, series, cohorts int
+	sh.reading(func() { slots, series, cohorts = len(sh.live.places), len(sh.live.series), len(sh.live.cohorts) })
 	lists := sh.store.captureLists.Get().(*captureLists)
-	if len(lists.saved) < n {
-		*lists = captureLists{make([]savedSeries, n), make([]written, n)}
-		clear(lists.saved)
-		clear(lists.written)
+	lists.reserve(slots, series, cohorts)
+	c, err := sh.freeze(lists)
+	if err != nil {
+		return nil, err
 	}
+	l := &c.live
+	c.written = slices.Grow(c.written, len(l.series)+len(c.retirees))
+	for i := range l.series {
+		c.written = append(c.written, written{l.keyOf(&l.identities[i]), l.series[i].buffer.Place()})
+	}
+	for _, r := range c.retirees {
+		c.written = append(c.written, written{r.key, r.buffer.Place()})
+	}
+	lists.written = c.written
+	return c, nil
+}
 
+// freeze is the part of a capture that keeps writes out.
+func (sh *Shard) freeze(lists *captureLists) (*capture, error) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if sh.err != nil {
@@ -124,17 +152,10 @@ func (sh *Shard) capture() (*capture, error) {
 		c.retirees = slices.AppendSeq(c.retirees, maps.Values(peers))
 	}
 	sh.generation++
-	take := func(s *series) { c.written = append(c.written, written{s.key, s.buffer.Place()}) }
-	for i := range sh.live.series {
-		take(&sh.live.series[i])
-	}
-	for _, r := range c.retirees {
-		take(&r.series)
-	}
 	for _, key := range sh.sourceKeys {
 		c.written = append(c.written, written{key: key})
 	}
-	c.snapshot = sh.snapshot(lists.saved)
+	c.snapshot = sh.snapshot(&lists.records)
 	c.demand = sh.takeTailDemand()
 	if c.empty() {
 		sh.arena.Thaw()

@@ -69,7 +69,7 @@ func (v *entryView) Describe(ref batch.Ref, dst *claims.Series) bool {
 	if s == nil {
 		return false
 	}
-	dst.Key = s.key
+	dst.Key = v.sh.live.keyAt(ref.Slot())
 	dst.Newest = s.newest
 	dst.HasStreams = s.is(replicated)
 	dst.HasFormerOwner = !v.sh.legacy.IsEmpty() && v.sh.legacy.HasOwner(ref.Slot())

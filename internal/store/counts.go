@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/pairs"
@@ -44,10 +43,6 @@ type tally struct {
 	weight   uint8 // see Weight. The longest labels weigh 129
 	standing standing
 	touched  bool // it is in counts.touched
-}
-
-func newTally(lset labels.Labels) tally {
-	return tally{weight: uint8(min(Weight(lset), math.MaxUint8))}
 }
 
 // counts is under the shard's mu.
@@ -246,7 +241,7 @@ func (sh *Shard) setStanding(slot uint32, to standing, isBorn bool) {
 	t.standing = to
 	by := func(bit standing) int64 { return to.has(bit) - from.has(bit) }
 	if !s.is(aStream) {
-		m := sh.live.metrics[s.metric]
+		m := sh.metricOf(slot)
 		m.live += int32(by(isLive))
 		m.active += int32(by(isActive))
 		m.behind += int32(by(isBehind))
@@ -271,7 +266,7 @@ func (sh *Shard) setStanding(slot uint32, to standing, isBorn bool) {
 func (sh *Shard) groupAt(slot uint32) Group {
 	job := sh.live.Value(slot, model.JobLabel)
 	if s := sh.live.at(slot); !s.is(aStream) {
-		return groupOf(sh.live.metrics[s.metric].name, job)
+		return groupOf(sh.metricOf(slot).name, job)
 	}
 	return groupOf(sh.live.Value(slot, model.MetricNameLabel), job)
 }

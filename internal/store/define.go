@@ -2,7 +2,6 @@ package store
 
 import (
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -30,27 +29,17 @@ func generation(epoch uint32, rounds uint64, salt uint32) uint32 {
 }
 
 // define appends the refs of an entry's series, and makes live those that are not.
-func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
-	// The series of the entry's streams follow its defines.
-	lsets := slices.Clip(b.Defines)
-	keys := make([]segment.Key, len(lsets))
-	for i, lset := range b.Defines {
-		series, name := pairs.SplitStream(lset)
-		keys[i] = segment.KeyOf(series)
-		if name != "" {
-			lsets = append(lsets, series)
-			keys = append(keys, keys[i])
-			keys[i] = pairs.StreamKey(keys[i], pairs.ReplicaOf(name))
-		}
-	}
-	earlier := sh.recall(keys, lsets)
+func (sh *Shard) define(x *scratch, res *batch.Result) {
+	b, ds := &x.batch, &x.defined
+	ds.read(b.Defines)
+	earlier := sh.recall(ds)
 	firsts := firstTimes(b)
 	nextSeries := len(b.Defines)
-	for i, lset := range b.Defines {
+	for i := range b.Defines {
 		admit := func(k int, seriesSlot uint32) batch.Ref {
-			return sh.admit(keys[k], lsets[k], earlier[keys[k]], seriesSlot, b.Stamp.Salt, firsts[i])
+			return sh.admit(ds.keys[k], &ds.list[k], earlier[ds.keys[k]], seriesSlot, b.Stamp.Salt, firsts[i])
 		}
-		if len(lsets) == len(b.Defines) || lset.Get(batch.StreamLabel) == "" {
+		if ds.list[i].replica == "" {
 			res.Refs = append(res.Refs, admit(i, noSlot))
 			continue
 		}
@@ -63,85 +52,116 @@ func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
 	}
 }
 
-// admit makes a series live unless it is, and returns its ref. known is what recall has found, or nil. seriesSlot is noSlot
-// except for a stream. first is as in place.
-func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seriesSlot, salt uint32, first int64) batch.Ref {
+// pastLife is what limbo or the files have of a series that is not live.
+type pastLife struct {
+	series
+	oldest int64
+	lset   labels.Labels
+	choice *pairs.Choice
+}
+
+// admit makes a series live unless it is, and returns its ref. past is what recall has found, or nil. seriesSlot is noSlot
+// except for a stream. first is the time of its first sample, or 0.
+func (sh *Shard) admit(key segment.Key, d *definition, past *pastLife, seriesSlot, salt uint32, first int64) batch.Ref {
 	slot, live := sh.live.find(key)
-	if live && !sh.live.pool.Equal(sh.live.identityAt(slot).labels, lset) {
+	if live && !sh.live.pool.Equal(sh.live.labelsAt(slot), d.encoded) {
 		return collided
 	}
 	if !live {
-		r := retiree{series: series{key: key, beat: beat{newest: noSamples}, oldest: math.MaxInt64}}
-		if known != nil {
-			r = *known
+		s := life{series: series{beat: beat{newest: noSamples}}, key: key, oldest: math.MaxInt64}
+		if past != nil {
+			// Copies differ in what they still have of a series that is below the floor, and no read sees it.
+			retained := past.newest != noSamples && past.newest >= sh.floor
+			if retained && !labels.Equal(past.lset, d.labels()) {
+				return collided
+			}
+			s.series = past.series
+			s.oldest = past.oldest
+			sh.leaveLimbo(key)
 		}
-		// Copies differ in what they still have of a series that is below the floor, and no read sees it.
-		retained := r.newest != noSamples && r.newest >= sh.floor
-		if retained && !labels.Equal(r.lset, lset) {
-			return collided
+		s.gen = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt)
+		if seriesSlot != noSlot {
+			slot = sh.beginStream(&s, d, seriesSlot, first)
+		} else {
+			slot = sh.beginSeries(&s, d, first)
+			if past != nil && past.choice != nil {
+				sh.chooser.Revive(slot, past.choice)
+			}
 		}
-		r.lset = lset
-		slot = sh.enliven(&r, seriesSlot, salt)
-		sh.place(slot, lset, first)
 		sh.touch(slot)
 	}
 	s := sh.live.at(slot)
-	s.idle = 0
+	s.setIdle(0)
 	return batch.MakeRef(slot, s.gen)
 }
 
 // admitStream is admit for a replica's stream of a live series.
 func (sh *Shard) admitStream(seriesSlot uint32, replica string, salt uint32, first int64) batch.Ref {
-	lset := pairs.WithReplica(sh.live.labels(seriesSlot), batch.StreamLabel, replica)
-	key := pairs.KeyOf(lset)
-	known := sh.recall([]segment.Key{key}, []labels.Labels{lset})
-	return sh.admit(key, lset, known[key], seriesSlot, salt, first)
+	var ds definitions
+	ds.read([]labels.Labels{pairs.WithReplica(sh.live.labels(seriesSlot), batch.StreamLabel, replica)})
+	key := ds.keys[0]
+	return sh.admit(key, &ds.list[0], sh.recall(&ds)[key], seriesSlot, salt, first)
 }
 
-func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
-	sh.leaveLimbo(r.key)
-	r.gen = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt)
-	if seriesSlot != noSlot {
-		r.traits = aStream
-		r.birth = sh.births
-		slot = sh.live.add(r)
-		sh.chooser.BeginStream(seriesSlot, slot)
-		return slot
-	}
+func (sh *Shard) beginStream(s *life, d *definition, seriesSlot uint32, first int64) (slot uint32) {
+	s.traits = aStream
+	s.birth = sh.births
+	s.metric = sh.live.cohortAt(seriesSlot).metric
+	slot = sh.add(s, d, seriesSlot, first)
+	sh.chooser.BeginStream(seriesSlot, slot)
+	return slot
+}
+
+func (sh *Shard) beginSeries(s *life, d *definition, first int64) (slot uint32) {
 	sh.births++
-	r.birth = sh.births
-	r.returned = r.newest != noSamples
-	r.traits &^= isWatched | steady | erratic | livedBefore
-	if r.returned {
-		r.traits |= isWatched | livedBefore
+	s.birth = sh.births
+	s.mark(cameBack, s.newest != noSamples)
+	s.traits &^= isWatched | steady | erratic | livedBefore
+	if s.returned() {
+		s.traits |= isWatched | livedBefore
 	}
-	slot = sh.live.add(r)
+	s.metric = sh.live.metricNamed(d.name)
+	slot = sh.add(s, d, noSlot, first)
+	sh.live.metrics[s.metric].Add(slot)
 	if len(sh.nameless.indexes) > 0 {
-		if all := sh.nameless.indexes[tenant.OfSeries(r.lset)]; all != nil {
+		if all := sh.nameless.indexes[tenant.OfSeries(d.labels())]; all != nil {
 			all.Add(slot)
 		}
-	}
-	if r.choice != nil {
-		sh.chooser.Revive(slot, r.choice)
 	}
 	return slot
 }
 
+// add gives a series its place, its labels, its cohort and its slot.
+func (st *state) add(s *life, d *definition, seriesSlot uint32, first int64) (slot uint32) {
+	p := st.findPlace(s, d, seriesSlot, first)
+	labels, shared := st.labelsBeside(p.Strip, d.encoded)
+	if !shared {
+		labels = st.live.pool.Add(d.encoded)
+	}
+	s.labels = labels
+	slot = st.live.freeSlot()
+	st.live.fill(slot, s, st.live.enlist(s, st.cohortIn(p, s), first), d)
+	st.live.index(slot, s.key)
+	st.settle(slot, p)
+	return slot
+}
+
 // recall returns what earlier lives have left under the keys that are not live, with the labels that they had.
-func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.Key]*retiree {
-	found, filedSince := map[segment.Key]*retiree{}, map[string]int64{} // by metric: when the first of its lives ended
-	for i, key := range keys {
+func (sh *Shard) recall(ds *definitions) map[segment.Key]*pastLife {
+	found, filedSince := map[segment.Key]*pastLife{}, map[string]int64{} // by metric: when the first of its lives ended
+	for i, key := range ds.keys {
 		if i%viewLen == 0 {
-			sh.live.warmKeys(keys[i:min(i+viewLen, len(keys))])
+			sh.live.warmKeys(ds.keys[i:min(i+viewLen, len(ds.keys))])
 		}
 		if _, live := sh.live.find(key); live || found[key] != nil {
 			continue
 		}
 		if r := sh.limbo[key.Metric()][key]; r != nil {
-			found[key] = r
+			found[key] = &pastLife{r.series, r.oldest, r.lset(), r.choice}
 			continue
 		}
-		isStream := sh.replicas.HasNames() && lsets[i].Has(batch.StreamLabel)
+		d := &ds.list[i]
+		isStream := sh.replicas.HasNames() && d.replica != ""
 		span := sh.filedSpan(key)
 		if sh.replicas.HasNames() && !isStream {
 			span = span.Hull(sh.chooser.NamedSpan(key, nil))
@@ -149,16 +169,23 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 		if span.MaxT == noSamples {
 			continue
 		}
-		found[key] = &retiree{series: series{key: key, beat: beat{newest: span.MaxT}, oldest: span.MinT}, lset: lsets[i]}
+		found[key] = &pastLife{series: series{beat: beat{newest: span.MaxT}}, oldest: span.MinT, lset: d.labels()}
 		if isStream {
 			continue
 		}
-		name := lsets[i].Get(segment.NameLabel)
-		if since, seen := filedSince[name]; span.MaxT >= sh.floor && (!seen || span.MaxT < since) {
-			filedSince[name] = span.MaxT
+		if since, seen := filedSince[d.name]; span.MaxT >= sh.floor && (!seen || span.MaxT < since) {
+			filedSince[d.name] = span.MaxT
 		}
 	}
-	// A catalog is not ordered by key, so it is read once for all the series of a metric.
+	if len(filedSince) > 0 {
+		sh.identify(found, filedSince)
+	}
+	return found
+}
+
+// identify gives the series that were found in files the labels and the turns that catalogs have for them. A catalog is not
+// ordered by key, so it is read once for all the series of a metric.
+func (sh *Shard) identify(found map[segment.Key]*pastLife, filedSince map[string]int64) {
 	notes := map[segment.Key]string{}
 	for name, since := range filedSince {
 		for _, f := range sh.files {
@@ -182,7 +209,6 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 			}
 		}
 	}
-	return found
 }
 
 // filedSpan returns the times of a retired series' samples. Its MaxT is noSamples if no file knows the series.

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // A real collision takes 2^40 hashes to find, so the labels of a live series are changed under its key.
@@ -19,7 +20,7 @@ func TestASeriesIsNotMergedWithARetiredOneOfTheSameKey(t *testing.T) {
 		}
 		writeOne(t, sh, 1, "a", 0)
 		writeOne(t, sh, 1, "b", 0)
-		sh.live.identities[0].labels = sh.live.keep(labels.FromStrings("__name__", "a", "with", "the same key"))
+		sh.relabel(0, sh.live.pool.Add(wire.AppendLabels(nil, labels.FromStrings("__name__", "a", "with", "the same key"))))
 		for range retireAfter {
 			sweep(0)
 		}

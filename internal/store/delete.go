@@ -436,16 +436,17 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 		if !keepsNewest {
 			sh.arrivals.forget(slot)
 		}
-		s.oldest = span.MinT
+		oldest := span.MinT
 		s.newest = span.MaxT
 		s.gap = 0
 		s.buffer.Forget()
 		if sh.legacy.Has(slot) {
 			tentative := sh.legacy.Delete(slot, r.MinT, r.MaxT)
-			s.oldest = min(s.oldest, tentative.MinT)
+			oldest = min(oldest, tentative.MinT)
 			s.newest = max(s.newest, tentative.MaxT)
 			sh.reviewExtra(slot)
 		}
+		sh.setOldest(slot, oldest)
 		sh.touch(slot)
 	}
 	sh.chooser.ForgetDeleted(d, r, newest)

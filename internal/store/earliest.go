@@ -14,10 +14,8 @@ func (sh *Shard) earliestLocked() int64 {
 	for _, f := range sh.files {
 		earliest = min(earliest, f.MinT)
 	}
-	for slot := range sh.live.places {
-		if s := sh.live.inSlot(uint32(slot)); s != nil {
-			earliest = min(earliest, s.oldest)
-		}
+	for slot := range sh.live.all {
+		earliest = min(earliest, sh.live.oldestAt(slot))
 	}
 	for _, retirees := range sh.limbo {
 		for _, r := range retirees {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -46,10 +47,34 @@ func (e *Event) After(m Mark) bool {
 // loggedEvent is a surprise or a retirement. The shard keeps only the end of the list, which is still empty, so an event
 // lasts as long as a Mark before it does.
 type loggedEvent struct {
-	Event
-	beginning *Event // of the life, for a retirement
-	next      *loggedEvent
+	births, logged uint64 // as in Event
+	// One of these is set. A rollout retires millions of series, so a retirement's labels are not built until someone asks.
+	surprise *Event
+	retiree  *retiree
+	lset     atomic.Pointer[labels.Labels] // of retiree
+	next     *loggedEvent
 }
+
+// isOf reports whether the event is of the metric with some name and hash.
+func (e *loggedEvent) isOf(name string, hash uint32) bool {
+	if r := e.retiree; r != nil {
+		return r.key.Metric() == hash && r.text.Get(r.labels, segment.NameLabel) == name
+	}
+	s := &e.surprise.Series
+	return s.key.Metric() == hash && s.lset.Get(segment.NameLabel) == name
+}
+
+// retirement takes an event that has a retiree.
+func (e *loggedEvent) retirement() Event {
+	r := e.retiree
+	if e.lset.Load() == nil {
+		e.lset.Store(new(r.lset()))
+	}
+	handle := ID{key: r.key}.With(*e.lset.Load())
+	return Event{Kind: Retirement, Series: handle, Lane: r.lane(), Time: r.newest, births: e.births, logged: e.logged}
+}
+
+func (r *retiree) lane() Lane { return Lane{r.strip, r.buffer.Place().Lane} }
 
 // Mark is a point in a shard's events. It keeps all later events in memory. The zero value is before every live series' birth.
 type Mark struct {
@@ -82,13 +107,18 @@ func (sh *Shard) Events(dst []Event, metric string, since Mark) ([]Event, Mark) 
 	})
 	hash := segment.MetricHash(metric)
 	for e := since.next; e != nil && e != now.next; e = e.next {
-		if metric != "" && (e.Series.key.Metric() != hash || e.Series.lset.Get(segment.NameLabel) != metric) {
+		if metric != "" && !e.isOf(metric, hash) {
 			continue
 		}
-		if e.beginning != nil && e.beginning.After(since) {
-			dst = append(dst, *e.beginning)
+		if e.surprise != nil {
+			dst = append(dst, *e.surprise)
+			continue
 		}
-		dst = append(dst, e.Event)
+		end := e.retirement()
+		if beginning := e.retiree.held().beginning(end.Series, end.Lane, e.retiree.birth); beginning.After(since) {
+			dst = append(dst, beginning)
+		}
+		dst = append(dst, end)
 	}
 	slices.SortFunc(dst[had:], func(a, b Event) int { return cmp.Or(cmp.Compare(a.births, b.births), cmp.Compare(a.logged, b.logged)) })
 	return dst, now
@@ -106,19 +136,19 @@ func (sh *Shard) appendLiveBirths(dst []Event, name string, births uint64) []Eve
 		metrics = metrics[i : i+1]
 	}
 	for _, m := range metrics {
-		isNew := func(i int) bool { return l.identityAt(m.Slots[i]).birth > births }
+		isNew := func(i int) bool { return l.birthAt(m.Slots[i]) > births }
 		if !isNew(len(m.Slots) - 1) {
 			continue
 		}
 		for _, slot := range m.Slots[sort.Search(len(m.Slots), isNew):] {
-			s := l.at(slot)
-			dst = append(dst, s.beginning(l.handle(slot), sh.laneOf(s), l.identityAt(slot).birth))
+			s := l.heldAt(slot)
+			dst = append(dst, s.beginning(l.handle(slot), sh.laneOf(s.series), l.birthAt(slot)))
 		}
 	}
 	return dst
 }
 
-func (s *series) beginning(handle Series, at Lane, birth uint64) Event {
+func (s held) beginning(handle Series, at Lane, birth uint64) Event {
 	e := Event{Kind: Birth, Series: handle, Lane: at, Time: s.oldest, births: birth}
 	if s.is(livedBefore) {
 		e.Kind = Return
@@ -152,24 +182,20 @@ func (st *state) laneOf(s *series) Lane {
 	return Lane{st.arena.ID(p.Strip), p.Lane}
 }
 
-// logEvent needs mu for writing.
-func (sh *Shard) logEvent(e Event, beginning *Event) {
+// logEvent returns the next event, for the caller to complete. It needs mu for writing.
+func (sh *Shard) logEvent() *loggedEvent {
 	sh.loggedEvents++
+	e := sh.nextEvent
 	e.births = sh.births
 	e.logged = sh.loggedEvents
-	*sh.nextEvent = loggedEvent{e, beginning, new(loggedEvent)}
-	sh.nextEvent = sh.nextEvent.next
+	e.next = new(loggedEvent)
+	sh.nextEvent = e.next
+	return e
 }
 
 func (sh *Shard) logSurprise(slot uint32, t int64) {
-	sh.logEvent(Event{Kind: Surprise, Series: sh.live.handle(slot), Lane: sh.laneOf(sh.live.at(slot)), Time: t}, nil)
-}
-
-func (sh *Shard) logRetirement(r *retiree) {
-	handle := ID{key: r.key}.With(r.lset)
-	at := Lane{r.strip, r.buffer.Place().Lane}
-	beginning := r.beginning(handle, at, r.birth)
-	sh.logEvent(Event{Kind: Retirement, Series: handle, Lane: at, Time: r.newest}, &beginning)
+	e := sh.logEvent()
+	e.surprise = &Event{Kind: Surprise, Series: sh.live.handle(slot), Lane: sh.laneOf(sh.live.at(slot)), Time: t, births: e.births, logged: e.logged}
 }
 
 // SeriesIn appends the handle of the series in each of some lanes, which were live at a mark or later. Unless name is
@@ -202,9 +228,12 @@ func (sh *Shard) SeriesIn(dst []Series, lanes []Lane, since Mark, name labels.La
 		if e == end {
 			panic("store: a lane was not live at the mark")
 		}
-		if i, ok := retired[e.Lane]; ok && e.Kind == Retirement {
-			dst[i] = e.Series
-			delete(retired, e.Lane)
+		if e.retiree == nil {
+			continue
+		}
+		if i, ok := retired[e.retiree.lane()]; ok {
+			dst[i] = e.retirement().Series
+			delete(retired, e.retiree.lane())
 		}
 	}
 	return dst

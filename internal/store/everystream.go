@@ -47,7 +47,7 @@ func (sel *Selection) streamsOf(series []Series, label string) ([]Series, error)
 					continue
 				}
 				stream := s.stream(r)
-				if state := sh.inMemory(stream.key); state != nil && !state.overlaps(sel.mint, sel.maxt) {
+				if state := sh.inMemory(stream.key); state.series != nil && !state.overlaps(sel.mint, sel.maxt) {
 					continue
 				}
 				stream.lset = pairs.WithReplica(s.lset, label, name)

@@ -149,13 +149,13 @@ func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 // unpackState undoes compress. No bytes stand for the empty log.
 func (s *Store) unpackState(packed []byte) (state, error) {
 	if len(packed) == 0 {
-		return emptyState(), nil
+		return s.emptyState(), nil
 	}
 	data, err := s.decoder.DecodeAll(packed, nil)
 	if err != nil {
 		return state{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return decodeState(data)
+	return decodeState(data, s.dictionaries.Current())
 }
 
 // removeStrays deletes what a crash or an unpublished checkpoint left in the directory.

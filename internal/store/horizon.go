@@ -172,9 +172,9 @@ func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before i
 		if w.ref.Provisional() {
 			lset = b.Defines[w.ref.Slot()]
 			old.Add(pairs.KeyOf(lset), own)
-		} else if s := sh.live.byRef(w.ref); s != nil {
+		} else if sh.live.byRef(w.ref) != nil {
 			lset = sh.live.labels(w.ref.Slot())
-			old.Add(s.key, own)
+			old.Add(sh.live.keyAt(w.ref.Slot()), own)
 		}
 		if w.start != 0 && !lset.IsEmpty() {
 			old.Add(claims.ApartKey(lset, w.start), evidence.Sought{Times: times, Apart: true})

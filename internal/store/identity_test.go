@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
 )
 
 func emptyShard(t *testing.T) *Shard {
@@ -47,7 +48,7 @@ func TestRefFromALostHistoryNamesNoSeries(t *testing.T) {
 func TestSeriesWithOneKeyAreNotMerged(t *testing.T) {
 	sh := emptyShard(t)
 	writeOne(t, sh, 1, "a", 0)
-	sh.live.identities[0].labels = sh.live.keep(labels.FromStrings("__name__", "a", "with", "the same key"))
+	sh.relabel(0, sh.live.pool.Add(wire.AppendLabels(nil, labels.FromStrings("__name__", "a", "with", "the same key"))))
 	res := writeOne(t, sh, 1, "a", 0)
 	require.Equal(t, []batch.Reject{{Cause: batch.Conflict}}, res.Rejects)
 	require.Len(t, writeOne(t, sh, 1, "", res.Refs[0]).Rejects, 1)

@@ -15,52 +15,6 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
-// shareLabels makes the labels of a series that is about to join a strip a variant of a sibling's, if one has the same names.
-// No index may have seen the series yet.
-func (st *state) shareLabels(slot, strip uint32) {
-	own := &st.live.identityAt(slot).labels
-	if own.Variant != 0 {
-		return
-	}
-	tried := own.Base
-	for i := range st.arena.Live(st.arena.ID(strip)).All() {
-		base := st.live.identityAt(st.arena.Slot(strip, i)).labels.Base
-		if base == own.Base {
-			return
-		}
-		if base == tried {
-			continue
-		}
-		tried = base
-		if shared, ok := st.live.pool.Rebase(own.Base, base); ok {
-			*own = shared
-			return
-		}
-	}
-}
-
-// renewPool drops the labels of the series that have retired. Those that have shared a base do so again.
-func (l *liveSet) renewPool() {
-	old := l.pool
-	l.pool = labelpool.Pool{}
-	bases := map[uint32]uint32{} // new by old
-	var encoded []byte
-	for i := range l.identities {
-		id := &l.identities[i]
-		was := id.labels.Base
-		encoded = old.Append(encoded[:0], id.labels)
-		id.labels = l.pool.Add(encoded)
-		if base, ok := bases[was]; ok {
-			id.labels, _ = l.pool.Rebase(id.labels.Base, base)
-		} else {
-			bases[was] = id.labels.Base
-		}
-	}
-	for _, m := range l.metrics {
-		m.Reset()
-	}
-}
-
 // liveSource is the index.Source of the live series.
 type liveSource state
 
@@ -68,9 +22,8 @@ func (st *state) indexSource() *liveSource { return (*liveSource)(st) }
 
 func (src *liveSource) Members(dst []index.Member, slots []uint32) []index.Member {
 	for _, slot := range slots {
-		s := src.live.at(slot)
-		p := s.buffer.Place()
-		dst = append(dst, index.Member{Strip: src.arena.ID(p.Strip), Lane: p.Lane, Labels: src.live.identityAt(slot).labels, Scrape: s.key.Scrape()})
+		p := src.live.at(slot).buffer.Place()
+		dst = append(dst, index.Member{Strip: src.arena.ID(p.Strip), Lane: p.Lane, Labels: src.live.labelsAt(slot), Scrape: src.live.keyAt(slot).Scrape()})
 	}
 	return dst
 }
@@ -89,7 +42,7 @@ func (src *liveSource) AppendNames(dst []byte, base uint32) []byte {
 
 // matches reports whether every matcher accepts a live series.
 func (st *state) matches(slot uint32, ms []*labels.Matcher) bool {
-	return index.MatchesRef(st.indexSource(), st.live.identityAt(slot).labels, ms)
+	return index.MatchesRef(st.indexSource(), st.live.labelsAt(slot), ms)
 }
 
 // selectLatestFirst returns the slots of a metric's series that match, by their newest samples. All copies of a shard agree on
@@ -104,7 +57,7 @@ func (st *state) selectLatestFirst(m *metric, ms []*labels.Matcher) []uint32 {
 	}
 	slices.SortFunc(slots, func(a, b uint32) int {
 		l := &st.live
-		return cmp.Or(cmp.Compare(l.at(b).newest, l.at(a).newest), cmp.Compare(l.identityAt(b).birth, l.identityAt(a).birth))
+		return cmp.Or(cmp.Compare(l.at(b).newest, l.at(a).newest), cmp.Compare(l.birthAt(b), l.birthAt(a)))
 	})
 	return slots
 }

@@ -169,14 +169,14 @@ func (sh *Shard) listLimbo(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
 	if x := sh.limboOf(ms); x != nil {
 		l.addIndex(&x.Metric, x, ms, func(strip head.StripID, _ lane.Mask) bool {
 			r := sh.retireeIn(x, strip)
-			return r != nil && r.entry().Overlaps(mint, maxt)
+			return r != nil && r.span().Overlaps(mint, maxt)
 		})
 	}
 }
 
 // listLive needs mu.
 func (sh *Shard) listLive(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
-	overlaps := func(slot uint32) bool { return l.allLive || sh.live.at(slot).overlaps(mint, maxt) }
+	overlaps := func(slot uint32) bool { return l.allLive || sh.live.heldAt(slot).overlaps(mint, maxt) }
 	if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
 		sh.live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) {
 			if !l.has(m.name) && slices.ContainsFunc(m.Slots, overlaps) {

@@ -78,10 +78,10 @@ func (ws *windows) of(slot uint32) *window {
 // around returns a window of the series that holds t.
 func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 	w := ws.of(slot)
-	s := sh.live.at(slot)
 	if w.mint <= t && t <= w.maxt {
 		return w, nil
 	}
+	s := sh.live.heldAt(slot)
 	if backwards := t < w.mint; backwards != w.backwards {
 		w.backwards = backwards
 		w.reach = 0
@@ -94,7 +94,7 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 		w.maxt = t + int64(min(uint64(s.newest-t), uint64(w.reach)))
 	}
 	w.reach = min(max(4*w.reach, minReach), maxReach)
-	files, err := sh.readMemory(s, w.mint, w.maxt, &w.Samples)
+	files, err := sh.readMemory(s.series, s.key, w.mint, w.maxt, &w.Samples)
 	if err == nil && w.maxt >= s.oldest {
 		err = shardfile.LoadLocal(files, s.key, w.mint, w.maxt, &w.Samples)
 	}
@@ -110,7 +110,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	}
 	inserted, cause := sh.insertLate(slot, t, v, h, ws)
 	if s := sh.live.at(slot); inserted && s.is(replicated|aStream) {
-		s.oldest = min(s.oldest, t)
+		sh.lowerOldest(slot, t)
 		sh.noteStreamSample(s, slot, t, v, h, false)
 	} else if inserted {
 		sh.legacy.Displace(slot, t)
@@ -128,7 +128,7 @@ func (sh *Shard) insertLate(slot uint32, t int64, v float64, h *histogram.FloatH
 		return false, 0
 	}
 	s := sh.live.at(slot)
-	if e := sh.extras[s.key]; e != nil && e.Vacant(t) && ws.bySlot[slot] == nil {
+	if e := sh.extras[sh.live.keyAt(slot)]; e != nil && e.Vacant(t) && ws.bySlot[slot] == nil {
 		sh.storeLate(e, t, v, h)
 		return true, 0
 	}
@@ -141,7 +141,7 @@ func (sh *Shard) insertLate(slot uint32, t int64, v float64, h *histogram.FloatH
 	if stored {
 		return false, compare(w.V[i], w.Histogram(i) != nil, v, h)
 	}
-	e := sh.extra(s)
+	e := sh.extra(slot)
 	switch {
 	case len(w.T)-i <= maxShift:
 		w.Insert(i, t, v, h)
@@ -189,10 +189,9 @@ func (sh *Shard) storeLate(e *head.Extra, t int64, v float64, h *histogram.Float
 
 // noteLate tells readers that a series has changed at a time that is not later than its newest.
 func (sh *Shard) noteLate(slot uint32, t int64) {
-	s := sh.live.at(slot)
-	s.oldest = min(s.oldest, t)
+	sh.lowerOldest(slot, t)
 	sh.noteRewrite(slot, t)
-	sh.live.writes.Note(s.metric, slot, t)
+	sh.live.writes.Note(sh.live.cohortAt(slot).metric, slot, t)
 }
 
 // compare tells a resend from a conflict. If the stored sample is a histogram, old is its digest. -0 counts as 0,

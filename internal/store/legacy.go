@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/descriptions"
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
@@ -68,8 +69,8 @@ func (sh *Shard) endLegacyPairs() {
 
 // reviewExtra makes a live series' hasExtra exact.
 func (sh *Shard) reviewExtra(slot uint32) {
-	s := sh.live.at(slot)
-	sh.setHasExtra(s, sh.extras[s.key] != nil || sh.frozen[s.key] != nil || sh.legacy.HasTentative(slot))
+	s := sh.live.heldAt(slot)
+	sh.setHasExtra(s.series, sh.extras[s.key] != nil || sh.frozen[s.key] != nil || sh.legacy.HasTentative(slot))
 }
 
 // keysPaired returns the matching series whose pair's state a deletion changes. That must not depend on when a series
@@ -90,7 +91,8 @@ func (sh *Shard) keysPaired(t *trial, ms []*labels.Matcher, picks func(*Series) 
 
 // decodeUntaggedState reads a state of 0.3.0. One of 0.2.0 has no fence, culls or listing. One of 0.1.0 has no pool of labels
 // either, and no version: it begins with its position, which is never zero.
-func decodeUntaggedState(data []byte) (st state, err error) {
+func decodeUntaggedState(data []byte, d *labelpool.Dictionary) (st state, err error) {
+	st.live.pool = labelpool.New(d)
 	const fencedState, pooledState = "\x00\x00\x04", "\x00\x00\x03"
 	data, fenced := bytes.CutPrefix(data, []byte(fencedState))
 	pooled := fenced
@@ -122,20 +124,22 @@ func (st *state) readLegacy(r *wire.Reader) {
 		return
 	}
 	for slot, s := range st.live.all {
-		s.hasExtra = s.hasExtra || st.legacy.HasTentative(slot)
+		s.mark(withExtra, s.hasExtra() || st.legacy.HasTentative(slot))
 	}
 }
 
 // The rest is the part of legacy.Shard that no other package needs.
 
-func (v *entryView) RetiresAtSweep(slot uint32) bool { return v.sh.live.at(slot).idle+1 >= retireAfter }
-func (v *entryView) SpareOneSweep(slot uint32)       { v.sh.live.at(slot).idle = retireAfter - 2 }
+func (v *entryView) RetiresAtSweep(slot uint32) bool {
+	return v.sh.live.at(slot).idle()+1 >= retireAfter
+}
+func (v *entryView) SpareOneSweep(slot uint32) { v.sh.live.at(slot).setIdle(retireAfter - 2) }
 
 func (v *entryView) Read(slot uint32, mint, maxt int64, dst *Samples) bool {
 	sh := v.sh
-	s := sh.live.at(slot)
+	s := sh.live.heldAt(slot)
 	mint = max(mint, sh.floor) // below the floor, copies differ in what they still have
-	files, err := sh.readMemory(s, mint, maxt, dst)
+	files, err := sh.readMemory(s.series, s.key, mint, maxt, dst)
 	if err == nil {
 		err = shardfile.Load(files, s.key, mint, maxt, dst)
 	}
@@ -167,12 +171,12 @@ func (v *entryView) Record(key segment.Key, t int64, recorded float64) {
 func (v *entryView) Show(slot uint32, t int64) bool {
 	sh := v.sh
 	s := sh.live.at(slot)
-	s.idle = 0
+	s.setIdle(0)
 	if t < sh.floor || sh.err != nil {
 		return false
 	}
 	if t > s.newest {
-		s.advance(t)
+		sh.advance(s, slot, t)
 		sh.tellAppend(s, slot, t)
 	} else {
 		w, err := sh.around(v.stored, slot, t)
@@ -199,7 +203,7 @@ func (v *entryView) Keep(slot uint32, t int64, f float64, h *histogram.FloatHist
 	}
 	sh.live.writes.Move(t)
 	if v.stored.bySlot[slot] == nil { // No other has its time, and no window needs it.
-		sh.storeLate(sh.extra(sh.live.at(slot)), t, f, h)
+		sh.storeLate(sh.extra(slot), t, f, h)
 		return 0
 	}
 	_, cause := sh.insertLate(slot, t, f, h, v.stored)
@@ -209,8 +213,8 @@ func (v *entryView) Keep(slot uint32, t int64, f float64, h *histogram.FloatHist
 // Tighten takes a series' bounds from what is stored, as its next life will. If the newest falls, the series must not live on.
 func (v *entryView) Tighten(slot uint32) {
 	sh, near := v.sh, WithoutBuckets()
-	s, span := sh.live.at(slot), segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
-	_, err := sh.readMemory(s, math.MinInt64, math.MaxInt64, &near)
+	s, span := sh.live.heldAt(slot), segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
+	_, err := sh.readMemory(s.series, s.key, math.MinInt64, math.MaxInt64, &near)
 	if n := len(near.T); n > 0 {
 		span.MinT = near.T[0]
 		span.MaxT = near.T[n-1]
@@ -223,8 +227,8 @@ func (v *entryView) Tighten(slot uint32) {
 		return
 	}
 	if span.MaxT < s.newest && s.newest >= sh.floor {
-		s.idle = retireAfter - 1
+		s.setIdle(retireAfter - 1)
 	}
-	s.oldest = span.MinT
+	sh.setOldest(slot, span.MinT)
 	s.setNewest(span.MaxT)
 }

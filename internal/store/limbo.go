@@ -55,13 +55,16 @@ func (x *limboIndex) Members(dst []index.Member, slots []uint32) []index.Member 
 
 func (x *limboIndex) Live(head.StripID) lane.Mask { return lane.Only(0) }
 
-func (x *limboIndex) Get(r labelpool.Ref, label string) string { return x.all[r.Base].lset.Get(label) }
+func (x *limboIndex) Get(ref labelpool.Ref, label string) string {
+	r := x.all[ref.Base]
+	return r.text.Get(r.labels, label)
+}
 
 func (x *limboIndex) Replacement(uint32, string) (string, bool) { return "", false }
 
 func (x *limboIndex) AppendNames(dst []byte, base uint32) []byte {
-	x.all[base].lset.Range(func(l labels.Label) { dst = append(append(dst, l.Name...), 0xff) })
-	return dst
+	r := x.all[base]
+	return r.text.AppendNames(dst, r.labels.Base)
 }
 
 // retireeIn returns the series of a strip of x, or nil if it has come back to life.
@@ -134,7 +137,7 @@ func (sh *Shard) eachRetireeIn(ms []*labels.Matcher, mint, maxt int64, visit fun
 		return
 	}
 	sh.eachRetiree(ms, func(r *retiree) {
-		if r.entry().Overlaps(mint, maxt) {
+		if r.span().Overlaps(mint, maxt) {
 			visit(r)
 		}
 	})

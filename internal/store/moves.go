@@ -139,7 +139,7 @@ func (v shardForMoves) SeriesKey(ref batch.Ref) (slot uint32, key segment.Key, l
 		slot = v.SeriesOf(ref.Slot())
 		return slot, v.Key(slot), true
 	}
-	return ref.Slot(), s.key, true
+	return ref.Slot(), v.Key(ref.Slot()), true
 }
 
 func (v shardForMoves) RetireOldest(metric string, most int) {
@@ -190,7 +190,7 @@ func (v shardForMoves) adoptSeries(list []moves.Series, refs []batch.Ref) bool {
 			return false
 		}
 		slot := refs[m.Define].Slot()
-		s := sh.live.at(slot)
+		s := sh.live.heldAt(slot)
 		if len(m.Writers) > 0 && !sh.writers.Import(slot, m.Writers) {
 			return false
 		}

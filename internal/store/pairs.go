@@ -23,7 +23,9 @@ const noSlot = pairs.NoSlot
 func (sh *Shard) noteStreamSample(own *series, slot uint32, t int64, v float64, h *histogram.FloatHistogram, appended bool) {
 	c := sh.replicas.Of(slot)
 	s := sh.live.at(c.Slot())
-	s.oldest = min(s.oldest, t)
+	if !appended || own.gap == 0 || s.marks&lacksOldest != 0 { // Any other has an earlier sample.
+		sh.lowerOldest(c.Slot(), t)
+	}
 	s.setNewest(max(s.newest, t))
 	sh.live.writes.Move(t)
 	mayBeSurplus := c.LiveStreams() > pairs.FreeStreams && (!appended || sh.live.tallyAt(slot).standing&isActive == 0)
@@ -34,7 +36,7 @@ func (sh *Shard) noteStreamSample(own *series, slot uint32, t int64, v float64, 
 	if h != nil {
 		v = h.Count
 	}
-	if sh.chooser.Note(c, slot, t, v, appended, own.gap, s.oldest) {
+	if sh.chooser.Note(c, slot, t, v, appended, own.gap) {
 		sh.tellAppend(s, c.Slot(), t)
 	}
 }
@@ -77,7 +79,7 @@ func (sh *Shard) FloorReach() int64 {
 type liveForPairs struct{ st *state }
 
 func (v liveForPairs) At(slot uint32) pairs.Series {
-	s := v.st.live.at(slot)
+	s := v.st.live.heldAt(slot)
 	return pairs.Series{Key: s.key, Oldest: s.oldest, Newest: s.newest, Gap: s.gap}
 }
 
@@ -115,14 +117,14 @@ type shardForPairs struct {
 	sh *Shard
 }
 
-func (v *shardForPairs) InMemory(key segment.Key) bool { return v.sh.inMemory(key) != nil }
+func (v *shardForPairs) InMemory(key segment.Key) bool { return v.sh.inMemory(key).series != nil }
 func (v *shardForPairs) Files() []*shardfile.File      { return v.sh.files }
 func (v *shardForPairs) Generation() uint64            { return v.sh.generation }
 func (v *shardForPairs) Fail(err error)                { v.sh.err = cmp.Or(v.sh.err, err) }
 func (v *shardForPairs) Err() error                    { return v.sh.err }
 
 func (r *retiree) forPairs() pairs.Retiree {
-	return pairs.Retiree{Key: r.key, Labels: r.lset, Life: segment.Range{MinT: r.oldest, MaxT: r.newest}, Choice: r.choice}
+	return pairs.Retiree{Key: r.key, Labels: r.lset(), Life: r.span(), Choice: r.choice}
 }
 
 func (v *shardForPairs) InLimbo(key segment.Key) pairs.Retiree {
@@ -134,7 +136,7 @@ func (v *shardForPairs) InLimbo(key segment.Key) pairs.Retiree {
 
 func (v *shardForPairs) SelectLimbo(ms []*labels.Matcher, in segment.Range) (found []pairs.Retiree) {
 	v.sh.eachRetiree(ms, func(r *retiree) {
-		if r.choice != nil && r.overlaps(in.MinT, in.MaxT) {
+		if r.choice != nil && r.held().overlaps(in.MinT, in.MaxT) {
 			found = append(found, r.forPairs())
 		}
 	})
@@ -167,15 +169,15 @@ func (v *shardForPairs) LoadLocked(key segment.Key, in segment.Range, dst *Sampl
 
 // readMemory is Shard.readMemory for any key.
 func (v *shardForPairs) readMemory(key segment.Key, in segment.Range, dst *Samples) ([]*shardfile.File, error) {
-	if s := v.sh.inMemory(key); s != nil {
-		return v.sh.readMemory(s, max(in.MinT, s.oldest), in.MaxT, dst)
+	if s := v.sh.inMemory(key); s.series != nil {
+		return v.sh.readMemory(s.series, key, max(in.MinT, s.oldest), in.MaxT, dst)
 	}
 	dst.Reset()
 	return v.sh.files, nil
 }
 
 func (v *shardForPairs) Span(key segment.Key) segment.Range {
-	if s := v.sh.inMemory(key); s != nil {
+	if s := v.sh.inMemory(key); s.series != nil {
 		return segment.Range{MinT: s.oldest, MaxT: s.newest}
 	}
 	return v.sh.filedSpan(key)
@@ -186,7 +188,7 @@ func (v *shardForPairs) EndsWithValue(slot uint32) bool {
 	if _, last, known := s.last(); known {
 		return !value.IsStaleNaN(last)
 	}
-	last := v.sh.readUnderLock(s, s.key, s.newest, s.newest)
+	last := v.sh.readUnderLock(s, v.sh.live.keyAt(slot), s.newest, s.newest)
 	return len(last.V) > 0 && !value.IsStaleNaN(last.V[0])
 }
 
@@ -197,8 +199,8 @@ func (v *shardForPairs) TellAppend(slot uint32, t int64) {
 
 func (v *shardForPairs) TellChange(slot uint32, changed segment.Range, rewrite bool) {
 	s := v.sh.live.at(slot)
-	v.sh.live.writes.Note(s.metric, slot, changed.MinT)
-	if rewrite || s.returned {
+	v.sh.live.writes.Note(v.sh.live.metricAt(s, slot), slot, changed.MinT)
+	if rewrite || s.returned() {
 		v.sh.noteRewrite(slot, changed.MinT)
 		v.sh.noteRewrite(slot, changed.MaxT)
 	}
@@ -206,7 +208,7 @@ func (v *shardForPairs) TellChange(slot uint32, changed segment.Range, rewrite b
 
 func (v *shardForPairs) TellRetired(key segment.Key, lset labels.Labels, sibling uint32, changed segment.Range) {
 	sh := v.sh
-	metric := sh.live.at(sibling).metric
+	metric := sh.live.cohortAt(sibling).metric
 	sh.live.writes.NoteRetired(metric, changed.MinT)
 	w := Rewrite{Series: ID{key: key}.With(lset), MinT: changed.MinT, MaxT: changed.MaxT}
 	sh.rewrites.Add(sh.live.metrics[metric].name, sh.history.Last.Index, w.Series.ID, w)

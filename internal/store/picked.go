@@ -195,7 +195,7 @@ func (p *Picked) appendLive(dst []Series, hits []index.Hit) []Series {
 }
 
 // setLive sets all of h but its labels.
-func (h *Series) setLive(s *series, slot, class uint32, oneRead bool) {
+func (h *Series) setLive(s held, slot, class uint32, oneRead bool) {
 	h.ID = ID{s.key, batch.MakeRef(slot, s.gen)}
 	h.class = class
 	h.life = coarseRange{}

@@ -4,15 +4,15 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -22,21 +22,21 @@ import (
 // podLabel tells apart the things that one exporter reports on, such as kube-state-metrics.
 const podLabel = "pod"
 
-// place gives a series that has just become live its place. first is the time of its first sample, or 0.
+// findPlace returns the place for a series that is to become live, and begins a strip if need be. seriesSlot is noSlot except for a
+// stream. first is the time of its first sample, or 0.
 //
 // A series joins the newest strip of its source if that is of the same pod or began in the same scrape, since those are
 // the series that tend to end together. A replica's stream takes its series' lane, in a strip of that replica's.
-func (st *state) place(slot uint32, lset labels.Labels, first int64) {
-	origin := st.originOf(slot, lset, first)
+func (st *state) findPlace(s *life, d *definition, seriesSlot uint32, first int64) (p head.Place) {
+	origin := st.originOf(s, d, seriesSlot, first)
 	number, sibling, sameScrape, joins := st.arena.Open(origin)
-	joins = joins && st.mayShare(slot, sibling)
-	var p head.Place
-	if st.live.at(slot).is(aStream) {
-		p = head.Place{Strip: number, Lane: st.seriesOf(slot).buffer.Place().Lane}
+	joins = joins && st.mayShare(s, sibling)
+	if s.is(aStream) {
+		p = head.Place{Strip: number, Lane: st.live.at(seriesSlot).buffer.Place().Lane}
 		joins = joins && st.arena.Unused(p)
 	} else if joins {
 		p, joins = st.arena.Next(number)
-		joins = joins && (sameScrape || st.live.Value(sibling, podLabel) == lset.Get(podLabel))
+		joins = joins && (sameScrape || st.live.Value(sibling, podLabel) == d.pod)
 		if !joins {
 			p.Lane = 0
 		}
@@ -44,42 +44,43 @@ func (st *state) place(slot uint32, lset labels.Labels, first int64) {
 	if !joins {
 		p.Strip = st.arena.NewStrip(origin)
 	}
-	st.settle(slot, p)
+	return p
 }
 
-// seriesOf returns the series that a stream is of.
-func (st *state) seriesOf(stream uint32) *series { return st.live.at(st.replicas.Of(stream).Slot()) }
-
-func (st *state) originOf(slot uint32, lset labels.Labels, first int64) head.Origin {
-	s := st.live.at(slot)
+func (st *state) originOf(s *life, d *definition, seriesSlot uint32, first int64) head.Origin {
 	if s.is(aStream) {
-		strip := st.seriesOf(slot).buffer.Place().Strip
+		strip := st.live.at(seriesSlot).buffer.Place().Strip
 		seed := uint64(st.arena.ID(strip).Serial)
-		return head.Origin{Source: uint32(xxh3.HashStringSeed(lset.Get(batch.StreamLabel), seed))}
+		return head.Origin{Source: uint32(xxh3.HashStringSeed(d.replica, seed))}
 	}
-	target := lset.Get(model.InstanceLabel)
-	if target == "" {
-		target = lset.Get(podLabel)
-	}
-	hash := xxh3.HashStringSeed(lset.Get(model.JobLabel), s.key.Source())
-	return head.Origin{Source: uint32(xxh3.HashStringSeed(target, hash)), Time: first}
+	hash := xxh3.HashStringSeed(d.job, s.key.Source())
+	return head.Origin{Source: uint32(xxh3.HashStringSeed(cmp.Or(d.instance, d.pod), hash)), Time: first}
 }
 
-// mayShare reports whether two live series may be in one strip.
-func (st *state) mayShare(a, b uint32) bool {
-	x, y := st.live.at(a), st.live.at(b)
-	if x.key.Source() != y.key.Source() || x.is(aStream) != y.is(aStream) {
-		return false
+// mayShare reports whether a series may be in the strip of a live one.
+func (st *state) mayShare(s *life, slot uint32) bool {
+	c := st.live.cohortAt(slot)
+	return c.source() == s.key.Source() && c.metric == s.metric && st.live.at(slot).is(aStream) == s.is(aStream)
+}
+
+// labelsBeside adds some labels to the pool as a variant of those of a series in a strip. It returns false if none has their names.
+func (st *state) labelsBeside(strip uint32, encoded []byte) (labelpool.Ref, bool) {
+	tried := uint32(math.MaxUint32)
+	for lanes := st.arena.Live(st.arena.ID(strip)); lanes != 0; lanes &= lanes - 1 {
+		base := st.live.cohortAt(st.arena.Slot(strip, lanes.First())).base
+		if base == tried {
+			continue
+		}
+		tried = base
+		if labels, ok := st.live.pool.AddLike(encoded, base); ok {
+			return labels, true
+		}
 	}
-	if x.is(aStream) {
-		return st.seriesOf(a).metric == st.seriesOf(b).metric
-	}
-	return x.metric == y.metric
+	return labelpool.Ref{}, false
 }
 
 func (st *state) settle(slot uint32, p head.Place) {
 	s := st.live.at(slot)
-	st.shareLabels(slot, p.Strip)
 	st.arena.Join(p, slot)
 	st.arena.Settle(&s.buffer, p)
 	st.reviewOdd(s)
@@ -88,12 +89,12 @@ func (st *state) settle(slot uint32, p head.Place) {
 // reviewOdd follows a change of a series' hasExtra or replicated.
 func (st *state) reviewOdd(s *series) {
 	if p := s.buffer.Place(); p != (head.Place{}) {
-		st.arena.SetOdd(p, s.hasExtra || s.is(replicated))
+		st.arena.SetOdd(p, s.hasExtra() || s.is(replicated))
 	}
 }
 
 func (st *state) setHasExtra(s *series, has bool) {
-	s.hasExtra = has
+	s.mark(withExtra, has)
 	st.reviewOdd(s)
 }
 
@@ -109,10 +110,10 @@ func firstTimes(b *batch.Batch) []int64 {
 }
 
 // appendPlaces encodes the places as docs/internals/formats/checkpoint.md says.
-func (st *snapshot) appendPlaces(dst []byte) []byte {
+func (l *liveSet) appendPlaces(dst []byte) []byte {
 	var previous head.Place
-	for i := range st.series {
-		p := st.series[i].place
+	for _, s := range l.all {
+		p := s.buffer.Place()
 		dst = binary.AppendVarint(dst, placeNumber(p)-placeNumber(previous))
 		previous = p
 	}
@@ -132,28 +133,32 @@ func (st *state) readPlaces(r *wire.Reader) []head.Place {
 	return saved
 }
 
-// placeAll gives places to the series of a state that has been read. Those that shared a strip in saved, which may be nil,
-// do so again in the same lanes.
+// placeAll gives places to the series of a state that has been read, and adds them to their metrics. Those that shared a strip in
+// saved, which may be nil, do so again in the same lanes.
 func (st *state) placeAll(saved []head.Place) error {
-	var series, streams []uint32
-	for slot, s := range st.live.all {
-		switch {
-		case !s.is(aStream):
-			series = append(series, slot)
-		case st.replicas.Find(slot) != nil:
-			streams = append(streams, slot)
-		default:
-			return fmt.Errorf("%w: the stream in slot %d has no series", wire.ErrMalformed, slot)
-		}
+	slots, err := st.inOrderOfBirth()
+	if err != nil {
+		return err
 	}
-	slices.SortFunc(series, func(a, b uint32) int {
-		return cmp.Compare(st.live.identityAt(a).birth, st.live.identityAt(b).birth)
-	})
+	var encoded []byte
+	define := func(s *life) definition {
+		encoded = st.live.pool.Append(encoded[:0], s.labels)
+		return definitionOf(encoded)
+	}
 	founders := map[uint32]uint32{} // by saved strip: the slot of its first series
-	for _, slot := range append(series, streams...) {
-		oldest := st.live.at(slot).oldest
+	for _, slot := range slots {
+		s, seriesSlot := st.live.lifeAt(slot), uint32(noSlot)
+		if s.is(aStream) {
+			seriesSlot = st.replicas.Of(slot).Slot()
+			if s.metric != st.live.cohortAt(seriesSlot).metric {
+				return fmt.Errorf("%w: the stream in slot %d is not of its series' metric", wire.ErrMalformed, slot)
+			}
+		} else {
+			st.live.metrics[s.metric].Add(slot)
+		}
 		if len(saved) != len(st.live.places) {
-			st.place(slot, st.live.labels(slot), oldest)
+			d := define(&s)
+			st.placeAfresh(slot, &s, &d, seriesSlot)
 			continue
 		}
 		p := saved[slot]
@@ -161,11 +166,47 @@ func (st *state) placeAll(saved []head.Place) error {
 		if ok {
 			p.Strip = st.live.at(founder).buffer.Place().Strip
 		}
-		if !ok || !st.arena.Unused(p) || !st.mayShare(slot, founder) {
+		if !ok || !st.arena.Unused(p) || !st.mayShare(&s, founder) {
 			founders[saved[slot].Strip] = slot
-			p.Strip = st.arena.NewStrip(st.originOf(slot, st.live.labels(slot), oldest))
+			d := define(&s)
+			p.Strip = st.arena.NewStrip(st.originOf(&s, &d, seriesSlot, s.oldest))
 		}
 		st.settle(slot, p)
 	}
 	return nil
+}
+
+// placeAfresh is for a series of a release that had no strips, and so no variants either.
+func (st *state) placeAfresh(slot uint32, s *life, d *definition, seriesSlot uint32) {
+	p := st.findPlace(s, d, seriesSlot, s.oldest)
+	labels, shared := st.labelsBeside(p.Strip, d.encoded)
+	st.settle(slot, p)
+	if shared {
+		st.relabel(slot, labels)
+	}
+}
+
+// inOrderOfBirth returns the slots of the series in that order, and then those of the streams.
+func (st *state) inOrderOfBirth() ([]uint32, error) {
+	type born struct {
+		birth uint64
+		slot  uint32
+	}
+	series := make([]born, 0, len(st.live.series)-st.live.streams)
+	slots := make([]uint32, cap(series), len(st.live.series))
+	for slot, s := range st.live.all {
+		switch {
+		case !s.is(aStream):
+			series = append(series, born{st.live.birthAt(slot), slot})
+		case st.replicas.Find(slot) != nil:
+			slots = append(slots, slot)
+		default:
+			return nil, fmt.Errorf("%w: the stream in slot %d has no series", wire.ErrMalformed, slot)
+		}
+	}
+	slices.SortFunc(series, func(a, b born) int { return cmp.Compare(a.birth, b.birth) })
+	for i, s := range series {
+		slots[i] = s.slot
+	}
+	return slots, nil
 }

@@ -162,13 +162,13 @@ func (sh *Shard) eachInMemory(hashes []uint32, visit func(k segment.Key, name st
 	for _, m := range sh.live.metrics {
 		if slices.Contains(hashes, segment.MetricHash(m.name)) {
 			for _, slot := range m.Slots {
-				visit(sh.live.at(slot).key, m.name)
+				visit(sh.live.keyAt(slot), m.name)
 			}
 		}
 	}
 	for _, h := range hashes {
 		for key, r := range sh.limbo[h] {
-			visit(key, r.lset.Get(segment.NameLabel))
+			visit(key, r.text.Get(r.labels, segment.NameLabel))
 		}
 	}
 }

@@ -82,28 +82,28 @@ func (sh *Shard) beginInMemory(rd *reading, h *Series, mint, maxt int64, dst *Sa
 		rd.files = sh.files
 		return sh.err
 	}
-	rd.files, err = sh.readMemory(rd.series, rd.MinT, maxt, dst)
-	if rd.series.hasExtra && sh.legacy.MayHold() && err == nil {
-		if slot, live := sh.live.find(rd.series.key); live {
+	rd.files, err = sh.readMemory(rd.series, rd.key, rd.MinT, maxt, dst)
+	if rd.series.hasExtra() && sh.legacy.MayHold() && err == nil {
+		if slot, live := sh.live.find(rd.key); live {
 			sh.legacy.ReadTentative(slot, rd.MinT, maxt, dst)
 		}
 	}
 	return err
 }
 
-// inMemory returns a series that is live or in limbo, or else nil. The caller holds mu.
-func (sh *Shard) inMemory(key segment.Key) *series {
+// inMemory returns a series that is live or in limbo, if there is one. The caller holds mu.
+func (sh *Shard) inMemory(key segment.Key) held {
 	if slot, ok := sh.live.find(key); ok {
-		return sh.live.at(slot)
+		return sh.live.heldAt(slot)
 	}
 	if r := sh.limbo[key.Metric()][key]; r != nil {
-		return &r.series
+		return r.held()
 	}
-	return nil
+	return held{}
 }
 
 // readMemory is beginRead for a series whose state is at hand, without tentative samples. The caller holds mu.
-func (sh *Shard) readMemory(s *series, mint, maxt int64, dst *Samples) (files []*shardfile.File, err error) {
+func (sh *Shard) readMemory(s *series, key segment.Key, mint, maxt int64, dst *Samples) (files []*shardfile.File, err error) {
 	dst.Reset()
 	if mint > min(s.newest, maxt) {
 		return nil, nil
@@ -114,9 +114,9 @@ func (sh *Shard) readMemory(s *series, mint, maxt int64, dst *Samples) (files []
 			files = files[:len(files)-1]
 		}
 	}
-	if s.hasExtra {
-		if err = sh.frozen[s.key].Load(mint, maxt, dst); err == nil {
-			err = sh.extras[s.key].Load(mint, maxt, dst)
+	if s.hasExtra() {
+		if err = sh.frozen[key].Load(mint, maxt, dst); err == nil {
+			err = sh.extras[key].Load(mint, maxt, dst)
 		}
 	}
 	return files, err

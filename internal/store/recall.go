@@ -67,7 +67,7 @@ func (sh *Shard) forgottenEndings(scope tenant.Scope, since time.Time) (ids []ID
 			}
 			_, _, hasValue := latest.last()
 			if _, isRecalled := sh.recollectionOf(slot); !hasValue && !isRecalled {
-				ids = append(ids, ID{s.key, batch.MakeRef(slot, s.gen)})
+				ids = append(ids, sh.live.id(slot))
 			}
 		}
 	}

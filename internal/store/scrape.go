@@ -108,7 +108,7 @@ func (sh *Shard) warmLate(floats []batch.Float) {
 		if s == nil || floats[i].T > s.newest {
 			continue
 		}
-		if e := sh.extras[s.key]; e != nil {
+		if e := sh.extras[sh.live.keyAt(floats[i].Ref.Slot())]; e != nil {
 			extras = append(extras, e)
 		}
 	}

@@ -24,7 +24,7 @@ func applyOneByOne(t *testing.T, sh *Shard, pos cluster.Position, entry []byte, 
 	require.NoError(t, x.batch.Decode(entry))
 	sh.history.Add(pos)
 	sh.arrivals.now = now
-	sh.define(&x.batch, &res)
+	sh.define(&x, &res)
 	sh.live.writes.Begin(pos.Index)
 	for _, f := range x.batch.Floats {
 		require.Zero(t, sh.put(res.Resolve(f.Ref), f.T, f.V, nil, &x.stored))
@@ -132,7 +132,7 @@ func requireSameAppends(t *testing.T, want, got *Shard) {
 	for slot, s := range want.live.all {
 		other := got.live.at(slot)
 		require.Equal(t, s.beat, other.beat)
-		require.Equal(t, s.oldest, other.oldest)
+		require.Equal(t, want.live.oldestAt(slot), got.live.oldestAt(slot))
 		a.Reset()
 		b.Reset()
 		want.arena.Load(&s.buffer, s.newest-60_000, math.MaxInt64, &a)

@@ -107,13 +107,13 @@ func (l *liveList) take(dst []index.Hit, most int, mayDivide bool) ([]index.Hit,
 }
 
 // seriesIn returns the series of a lane that was live when since began, and its slot then. The caller holds mu.
-func (sh *Shard) seriesIn(strip head.StripID, live lane.Mask, i int, since *departures) (*series, uint32) {
+func (sh *Shard) seriesIn(strip head.StripID, live lane.Mask, i int, since *departures) (held, uint32) {
 	if live.Has(i) {
 		slot := sh.arena.Slot(strip.Number, i)
-		return sh.live.at(slot), slot
+		return sh.live.heldAt(slot), slot
 	}
 	gone := since.find(head.Place{Strip: strip.Number, Lane: uint8(i)})
-	return &gone.series, gone.slot
+	return gone.held(), gone.slot
 }
 
 // warmHits brings the series of some hits into the cache. Each loop takes one step of the way, so that its misses overlap.
@@ -138,7 +138,10 @@ func (sh *Shard) warmHits(hits []index.Hit) {
 		slots[k] = sh.live.places[slot] - 1
 	}
 	for _, place := range slots[:n] {
-		sum += uint64(sh.live.series[place].gen)
+		sum += uint64(sh.live.series[place].gen + sh.live.identities[place].cohort)
+	}
+	for _, place := range slots[:n] {
+		sum += sh.live.cohorts[sh.live.identities[place].cohort].head
 	}
 	runtime.KeepAlive(sum)
 }

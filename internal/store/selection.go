@@ -267,12 +267,13 @@ func (sel *Selection) listLimbo() {
 		if r == nil {
 			continue
 		}
-		if e := r.entry(); e.Overlaps(sel.mint, sel.maxt) {
+		if r.span().Overlaps(sel.mint, sel.maxt) {
+			e := r.entry()
 			view.Classes(&hits[k], &classes)
 			if r.choice != nil {
 				e.Range = pairs.WithDelayedEnd(e.Range)
 			}
-			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: classes[0]}, e.Range, e.Place, sel.listedUntil)
+			sel.add(Series{ID: ID{key: r.key}, lset: e.Labels, class: classes[0]}, e.Range, e.Place, sel.listedUntil)
 		}
 	}
 	sel.picked.hits = hits

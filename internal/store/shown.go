@@ -40,15 +40,18 @@ func (sh *Shard) locate(h *Series, mint, maxt int64) location {
 	at := location{newest: Retired, key: h.key, series: sh.live.byHandle(&h.ID)}
 	live := at.series != nil
 	onlyFiles := h.filed && h.turns == nil
+	var s held
 	if live {
-		at.newest = at.series.newest
+		s = sh.live.heldAt(h.ref.Slot())
+		at.newest = s.newest
 	} else if !onlyFiles {
-		at.series = sh.inMemory(h.key)
+		s = sh.inMemory(h.key)
+		at.series = s.series
 	}
 	mint, maxt = h.life.clip(mint, maxt)
 	oldest := mint
-	if at.series != nil {
-		oldest = max(mint, at.series.oldest)
+	if s.series != nil {
+		oldest = max(mint, s.oldest)
 	}
 	switch {
 	case h.ref == asStored, at.series != nil && !at.series.is(replicated):
@@ -56,8 +59,7 @@ func (sh *Shard) locate(h *Series, mint, maxt int64) location {
 	case live:
 		c := sh.replicas.Of(h.ref.Slot())
 		if slot := c.Lead(mint); slot != noSlot && pairs.TurnsHoldFrom(sh.floor) <= oldest {
-			lead := sh.live.at(slot)
-			return location{newest: c.Newest(), key: lead.key, series: lead}
+			return location{newest: c.Newest(), key: sh.live.keyAt(slot), series: sh.live.at(slot)}
 		}
 		at.newest = c.Newest()
 		at.turns = c.Turns()
@@ -76,7 +78,7 @@ func (sh *Shard) locate(h *Series, mint, maxt int64) location {
 		at.key = pairs.StreamKey(h.key, r)
 		at.turns = nil
 		if at.series != nil { // No stream stays in memory without its series.
-			at.series = sh.inMemory(at.key)
+			at.series = sh.inMemory(at.key).series
 		}
 	}
 	return at

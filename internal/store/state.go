@@ -2,8 +2,8 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"harborline.example/tidemark/internal/batch"
@@ -15,40 +15,24 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/moves"
-	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
 )
 
-// snapshot is a state that later entries do not touch. Of its live set it has only the marks of writes, and
+// snapshot is a state that later entries do not touch. Of its live set it has only the series' records, the marks of writes, and
 // the text of the labels.
 type snapshot struct {
 	state
-	slots           int
-	series          []savedSeries // in the order of their slots
 	encodedReplicas []byte
 	savedExemplars  exemplar.Snapshot // in the place of state.exemplars
 	encodedWriters  []byte            // in the place of state.writers
 }
 
-// savedSeries is what a checkpoint keeps of a live series.
-type savedSeries struct {
-	identity
-	oldest, newest int64
-	slot, gen      uint32
-	place          head.Place
-	idle           uint8
-	marks          byte
-}
-
-// The marks of a savedSeries.
-const isReturned, isLoaded, isStream = 1, 2, 4
-
-// snapshot copies the series into room, if they fit.
-func (st *state) snapshot(capacity []savedSeries) *snapshot {
-	out := &snapshot{state: *st, slots: len(st.live.places), series: capacity[:0], encodedReplicas: st.replicas.Append(nil)}
+// snapshot copies the series' records into the memory of room, if they fit. room may be nil.
+func (st *state) snapshot(room *liveSet) *snapshot {
+	out := &snapshot{state: *st, encodedReplicas: st.replicas.Append(nil)}
 	out.rewrites = st.rewrites.Folded()
 	out.descriptions = st.descriptions.Clone()
 	out.legacy = st.legacy.Clone()
@@ -59,20 +43,17 @@ func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	out.arena = head.Arena{}
 	out.encodedWriters = st.writers.Append(nil)
 	out.suspects = st.suspects.Clone()
-	out.loaded, out.live = nil, liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
-	out.live.pool = labelpool.Pool{Text: st.live.pool.Text, Added: st.live.pool.Added}
-	for slot, s := range st.live.all {
-		var marks byte
-		if s.returned {
-			marks = isReturned
-		}
-		if at, ok := st.loaded[slot]; ok && at == s.newest {
-			marks |= isLoaded
-		}
-		if s.is(aStream) {
-			marks |= isStream
-		}
-		out.series = append(out.series, savedSeries{*st.live.identityAt(slot), s.oldest, s.newest, slot, s.gen, s.buffer.Place(), s.idle, marks})
+	out.loaded = maps.Clone(st.loaded)
+	if room == nil {
+		room = new(liveSet)
+	}
+	out.live = liveSet{
+		places:     append(room.places[:0], st.live.places...),
+		series:     append(room.series[:0], st.live.series...),
+		identities: append(room.identities[:0], st.live.identities...),
+		cohorts:    append(room.cohorts[:0], st.live.cohorts...),
+		pool:       labelpool.Pool{Text: st.live.pool.Text},
+		writes:     change.RestoreWrites(slices.Clone(st.live.writes.All())),
 	}
 	return out
 }
@@ -104,8 +85,8 @@ const (
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
 func (st *snapshot) append(dst []byte) []byte {
-	const usualSeries = 10 // bytes, without the labels
-	size := len(st.live.pool.Pairs) + len(st.live.pool.Sets) + usualSeries*len(st.series) + st.slots
+	const usualSeries = 50 // bytes
+	size := usualSeries*len(st.live.series) + len(st.live.places)
 	dst = append(slices.Grow(dst, size), taggedState...)
 	dst = stateProgress.Append(dst, st.appendProgress)
 	dst = stateFence.Append(dst, st.appendFence)
@@ -113,7 +94,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateRewrites.Append(dst, func(dst []byte) []byte { return st.rewrites.Append(dst, appendHandle) })
 	dst = stateFamilies.Append(dst, st.descriptions.Append)
 	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
-	dst = statePlaces.AppendLarge(dst, len(st.series), st.appendPlaces)
+	dst = statePlaces.AppendLarge(dst, len(st.live.series), st.live.appendPlaces)
 	dst = stateDeletions.Append(dst, st.deletions.Append)
 	dst = stateDeletedMetrics.AppendBytes(dst, st.deletions.AppendMetrics(nil))
 	dst = statePairs.Append(dst, st.legacy.Append)
@@ -131,13 +112,14 @@ func (st *snapshot) append(dst []byte) []byte {
 	return dst
 }
 
-func decodeState(data []byte) (st state, err error) {
+// decodeState puts the labels of the series in d.
+func decodeState(data []byte, d *labelpool.Dictionary) (st state, err error) {
 	var places []head.Place
 	sections, tagged := bytes.CutPrefix(data, []byte(taggedState))
 	if tagged {
-		st, places, err = decodeSections(sections)
+		st, places, err = decodeSections(sections, d)
 	} else {
-		st, err = decodeUntaggedState(data)
+		st, err = decodeUntaggedState(data, d)
 	}
 	if st.horizon.Index == 0 {
 		st.horizon = noHorizon()
@@ -146,12 +128,13 @@ func decodeState(data []byte) (st state, err error) {
 		err = st.placeAll(places)
 	}
 	if err == nil && !tagged { // Most of its bases have just become variants.
-		st.live.renewPool()
+		st.live.renewPool(d)
 	}
 	return st, err
 }
 
-func decodeSections(sections []byte) (st state, places []head.Place, err error) {
+func decodeSections(sections []byte, d *labelpool.Dictionary) (st state, places []head.Place, err error) {
+	st.live.pool = labelpool.New(d)
 	r := wire.NewReader(sections)
 	for f := range r.Fields() {
 		switch f {
@@ -226,26 +209,6 @@ func (st *state) readFence(r *wire.Reader) {
 	st.listing = batch.Listing(r.Byte())
 }
 
-func (st *snapshot) appendSeries(dst []byte) []byte {
-	dst = wire.AppendBytes(dst, st.live.pool.Pairs)
-	dst = wire.AppendBytes(dst, st.live.pool.Sets)
-	dst = binary.AppendUvarint(dst, uint64(st.live.pool.Added))
-	dst = binary.AppendUvarint(dst, uint64(st.slots))
-	prev, slot := new(savedSeries), uint32(0)
-	for i := range st.series {
-		s := &st.series[i]
-		dst = wire.AppendBool(append(dst, make([]byte, s.slot-slot)...), true) // after a 0 for each free slot
-		dst = binary.AppendVarint(append(dst, s.idle, s.marks), int64(s.birth-prev.birth))
-		dst = binary.AppendUvarint(dst, uint64(s.gen^prev.gen))
-		dst = binary.AppendVarint(binary.AppendVarint(dst, s.oldest-prev.oldest), s.newest-prev.newest)
-		dst = binary.AppendVarint(dst, int64(s.labels.Base)-int64(prev.labels.Base))
-		dst = binary.AppendVarint(dst, int64(s.labels.Variant)-int64(prev.labels.Variant))
-		prev = s
-		slot = s.slot + 1
-	}
-	return append(dst, make([]byte, st.slots-int(slot))...)
-}
-
 func appendHandle(dst []byte, s Series) []byte {
 	return binary.AppendUvarint(wire.AppendLabels(dst, s.lset), uint64(s.ref))
 }
@@ -254,93 +217,4 @@ func readHandle(r *wire.Reader) (ID, Series) {
 	lset := r.Labels()
 	id := ID{segment.KeyOf(lset), batch.Ref(r.Uvarint())}
 	return id, id.With(lset)
-}
-
-// labelForm is how a state holds its series' labels.
-type labelForm int
-
-const (
-	spelledOut labelForm = iota // 0.1.0
-	wholeSets                   // up to 0.3.0: each series has a base of its own, among the pairs
-	withVariants
-)
-
-func readPool(r *wire.Reader, form labelForm) *labelpool.Restorer {
-	if form == spelledOut {
-		return new(labelpool.Restorer)
-	}
-	text := labelpool.Text{Pairs: r.Bytes()}
-	text.Sets = text.Pairs
-	if form == withVariants {
-		text.Sets = r.Bytes()
-	}
-	return labelpool.NewRestorer(text, int(uint32(r.Uvarint())))
-}
-
-// read returns what state.loaded holds.
-func (l *liveSet) read(r *wire.Reader, form labelForm) (loaded map[uint32]int64) {
-	pool := readPool(r, form)
-	pooled := form != spelledOut
-	n := r.Count()
-	l.places = make([]uint32, n)
-	capacity := min(n, max(pool.Added, 64))
-	l.series = make([]series, 0, capacity)
-	l.identities = make([]identity, 0, capacity)
-	l.tallies = make([]tally, 0, capacity)
-	slots := make([]uint32, 0, capacity)
-	var (
-		s    series
-		id   identity
-		text []byte
-	)
-	for slot := range n {
-		if !r.Bool() {
-			continue
-		}
-		s.idle = r.Byte()
-		marks := r.Byte()
-		s.returned = marks&isReturned != 0
-		id.birth += uint64(r.Varint())
-		s.gen ^= uint32(r.Uvarint())
-		s.oldest += r.Varint()
-		s.newest += r.Varint()
-		if marks&isLoaded != 0 {
-			if loaded == nil {
-				loaded = map[uint32]int64{}
-			}
-			loaded[uint32(slot)] = s.newest
-		}
-		if pooled {
-			id.labels.Base += uint32(r.Varint())
-		} else {
-			text = wire.AppendLabels(text[:0], r.Labels())
-			id.labels = pool.Add(text)
-		}
-		if form == withVariants {
-			id.labels.Variant += uint32(r.Varint())
-		}
-		if s.gen == 0 || (pooled && (len(slots) >= pool.Added || !pool.Keep(id.labels))) {
-			r.Failf("a series of generation 0, or without labels")
-			return nil
-		}
-		lset := pool.Labels(id.labels)
-		if marks&isStream != 0 {
-			s.key, s.traits = pairs.KeyOf(lset), aStream
-		} else {
-			s.key, s.traits = segment.KeyOf(lset), 0
-		}
-		l.count(&s, lset, +1)
-		l.series = append(l.series, s)
-		l.identities = append(l.identities, id)
-		l.tallies = append(l.tallies, newTally(lset))
-		slots = append(slots, uint32(slot))
-		l.places[slot] = uint32(len(l.series))
-	}
-	l.pool = pool.Pool
-	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(l.identityAt(a).birth, l.identityAt(b).birth) })
-	for _, slot := range slots {
-		l.join(slot, l.labels(slot))
-	}
-	l.tidy()
-	return loaded
 }

@@ -17,7 +17,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-func TestASeriesIsOneCacheLine(t *testing.T) { require.EqualValues(t, 64, unsafe.Sizeof(series{})) }
+func TestTwoSeriesFillACacheLine(t *testing.T) { require.EqualValues(t, 32, unsafe.Sizeof(series{})) }
 
 func seedShard(f testing.TB) (*Shard, []byte) {
 	s, err := Open(f.TempDir(), Options{})
@@ -40,8 +40,8 @@ func FuzzState(f *testing.F) {
 	sh, _ := seedShard(f)
 	f.Add(sh.snapshot(nil).append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if st, err := decodeState(data); err == nil {
-			again, err := decodeState(st.snapshot(nil).append(nil))
+		if st, err := decodeState(data, nil); err == nil {
+			again, err := decodeState(st.snapshot(nil).append(nil), nil)
 			require.NoError(t, err)
 			require.Equal(t, len(st.live.series), len(again.live.series))
 		}

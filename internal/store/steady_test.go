@@ -20,7 +20,7 @@ func TestASeriesThatStaysSteadyNeedsOnlyItsTimesChanged(t *testing.T) {
 				}
 				stayed++
 				want := beat{newest: next, gap: int32(next - s.newest), traits: all}
-				s.advance(next)
+				new(state).advance(&s, 0, next)
 				require.Equal(t, want, s.beat)
 				require.False(t, s.is(isWatched|replicated|aStream))
 			}

@@ -23,6 +23,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/exemplars"
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/pairs"
@@ -84,6 +85,7 @@ type Store struct {
 	shards                   atomic.Int64 // len(open)
 	exemplarBudget           *exemplars.Budget
 	findings                 findings
+	dictionaries             labelpool.Dictionaries
 
 	tier        *remote.Tier
 	hasHorizons atomic.Bool // some shard has had one
@@ -201,7 +203,7 @@ func (s *Store) openShards() []*Shard {
 }
 
 func (s *Store) newShard(id cluster.ShardID) *Shard {
-	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), nextEvent: new(loggedEvent), state: emptyState(), published: nothingPublished()}
+	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), nextEvent: new(loggedEvent), state: s.emptyState(), published: nothingPublished()}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
 	sh.remote = s.tier.Keeper(shardForRemote{sh}, id, sh.dir)
 	sh.exemplarKeeper = exemplars.NewKeeper(&sh.exemplars, &sh.moves.State)

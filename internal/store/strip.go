@@ -94,7 +94,7 @@ func (sh *Shard) inArena(s *series) bool {
 	frozen, _ := sh.arena.Frozen(p.Strip, bit)
 	_, inCurrent := current.Span(int(p.Lane))
 	_, inFrozen := frozen.Span(int(p.Lane))
-	return s.hasExtra || inCurrent > 0 || inFrozen > 0
+	return s.hasExtra() || inCurrent > 0 || inFrozen > 0
 }
 
 // maxLookBack is how many strips before the newest a series may still join. A selection can list the strips of a source in turns.

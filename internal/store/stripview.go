@@ -4,7 +4,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
@@ -141,8 +140,8 @@ func (sh *Shard) shownStrip(slot uint32, l int, in Range) uint32 {
 	if !s.is(replicated) {
 		return 0
 	}
-	at := sh.locate(&Series{ID: ID{s.key, batch.MakeRef(slot, s.gen)}}, in.MinT, in.MaxT)
-	if at.turns != nil || at.series == nil || at.series.hasExtra {
+	at := sh.locate(&Series{ID: sh.live.id(slot)}, in.MinT, in.MaxT)
+	if at.turns != nil || at.series == nil || at.series.hasExtra() {
 		return 0
 	}
 	p := at.series.buffer.Place()
@@ -208,14 +207,20 @@ func (sh *Shard) noteSought(r *StripReader) {
 		}
 		lines = room[:0]
 		for l := range u.lanes.All() {
-			lines = append(lines, uintptr(unsafe.Pointer(sh.live.at(sh.arena.Slot(u.strip, l)))))
+			slot := sh.arena.Slot(u.strip, l)
+			lines = append(lines, uintptr(unsafe.Pointer(sh.live.at(slot))), uintptr(unsafe.Pointer(sh.live.identityAt(slot))))
 		}
 		lane.Prefetch(lines)
 	}
+	lines = room[:0]
+	for _, u := range r.unsought {
+		lines = append(lines, uintptr(unsafe.Pointer(sh.live.cohortAt(sh.arena.Slot(u.strip, u.lanes.First())))))
+	}
+	lane.Prefetch(lines)
 	for _, u := range r.unsought {
 		v := &r.views[u.view]
 		for l := range u.lanes.All() {
-			s := sh.live.at(sh.arena.Slot(u.strip, l))
+			s := sh.live.heldAt(sh.arena.Slot(u.strip, l))
 			life := segment.Range{MinT: s.oldest, MaxT: s.newest}
 			v.sought[l] = segment.Sought{Key: s.key, Range: life}
 			if !u.recalled && !life.Overlaps(r.in.MinT, r.in.MaxT) {

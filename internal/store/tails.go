@@ -36,11 +36,7 @@ func (sh *Shard) noteWindows(strips []Strip, windows []Window) {
 
 // metricOf takes the slot of a series or a stream.
 func (st *state) metricOf(slot uint32) *metric {
-	s := st.live.at(slot)
-	if s.is(aStream) {
-		s = st.seriesOf(slot)
-	}
-	return st.live.metrics[s.metric]
+	return st.live.metrics[st.live.metricAt(st.live.at(slot), slot)]
 }
 
 // tailDemand says, by strip, which lanes may have tails, and how many milliseconds of each were read as windows.
@@ -54,7 +50,7 @@ func (sh *Shard) takeTailDemand() (d tailDemand) {
 	for slot, s := range sh.live.all {
 		m, p := sh.metricOf(slot), s.buffer.Place()
 		windowed := m.windowed.Load()
-		if windowed == 0 || s.hasExtra { // The file will have samples of such a series that its table lacks.
+		if windowed == 0 || s.hasExtra() { // The file will have samples of such a series that its table lacks.
 			continue
 		}
 		for len(d.lanes) <= int(p.Strip) {

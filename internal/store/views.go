@@ -23,7 +23,7 @@ type slotView struct{ sh *Shard }
 func (v slotView) IsLive(ref batch.Ref) bool              { return v.sh.live.byRef(ref) != nil }
 func (v slotView) Find(key segment.Key) (uint32, bool)    { return v.sh.live.find(key) }
 func (v slotView) Ref(slot uint32) batch.Ref              { return v.sh.live.id(slot).ref }
-func (v slotView) Key(slot uint32) segment.Key            { return v.sh.live.at(slot).key }
+func (v slotView) Key(slot uint32) segment.Key            { return v.sh.live.keyAt(slot) }
 func (v slotView) Newest(slot uint32) int64               { return v.sh.live.at(slot).newest }
 func (v slotView) Labels(slot uint32) labels.Labels       { return v.sh.live.labels(slot) }
 func (v slotView) Value(slot uint32, label string) string { return v.sh.live.Value(slot, label) }
@@ -49,7 +49,7 @@ func (v *entryView) Floor() int64         { return v.sh.floor }
 func (v *entryView) Horizon() int64       { return v.sh.horizon.Time }
 func (v *entryView) Fail(err error)       { v.sh.err = cmp.Or(v.sh.err, err) }
 func (v *entryView) Err() error           { return v.sh.err }
-func (v *entryView) KeepLive(slot uint32) { v.sh.live.at(slot).idle = 0 }
+func (v *entryView) KeepLive(slot uint32) { v.sh.live.at(slot).setIdle(0) }
 
 func (v *entryView) Put(ref batch.Ref, t int64, f float64, h *histogram.FloatHistogram) batch.Cause {
 	return v.sh.put(ref, t, f, h, v.stored)
@@ -66,7 +66,7 @@ func (v *entryView) LoadLocked(key segment.Key, in segment.Range, dst *Samples) 
 }
 
 func (v *entryView) ReadLocal(key segment.Key, mint, maxt int64) *Samples {
-	return v.sh.readUnderLock(v.sh.inMemory(key), key, mint, maxt)
+	return v.sh.readUnderLock(v.sh.inMemory(key).series, key, mint, maxt)
 }
 
 func (v *entryView) HasLocal(slot uint32, t int64, f float64, h *histogram.FloatHistogram) bool {
@@ -102,7 +102,7 @@ func (sh *Shard) readUnderLock(s *series, key segment.Key, mint, maxt int64) *Sa
 	files := sh.files
 	var err error
 	if s != nil {
-		files, err = sh.readMemory(s, mint, maxt, found)
+		files, err = sh.readMemory(s, key, mint, maxt, found)
 	}
 	if err == nil {
 		err = shardfile.Load(files, key, mint, maxt, found)

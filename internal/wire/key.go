@@ -11,10 +11,15 @@ import (
 
 // SeriesKey returns the halves of the key under which nodes store a series. It is in files, so it must never change.
 func SeriesKey(lset labels.Labels) (hi, lo uint64) {
-	var buf [512]byte
-	h := sha256.Sum256(AppendLabels(buf[:0], lset))
-	job, instance := xxh3.HashString(lset.Get(model.JobLabel))%(1<<6), xxh3.HashString(lset.Get(model.InstanceLabel))%(1<<10)
-	hi = uint64(MetricHash(lset.Get(model.MetricNameLabel)))<<32 | job<<26 | instance<<16 | uint64(binary.BigEndian.Uint16(h[:]))
+	var buf [1024]byte
+	return EncodedSeriesKey(AppendLabels(buf[:0], lset), lset.Get(model.MetricNameLabel), lset.Get(model.JobLabel), lset.Get(model.InstanceLabel))
+}
+
+// EncodedSeriesKey is SeriesKey for labels as AppendLabels wrote them, and the values of three of those.
+func EncodedSeriesKey(encoded []byte, name, jobValue, instanceValue string) (hi, lo uint64) {
+	h := sha256.Sum256(encoded)
+	job, instance := xxh3.HashString(jobValue)%(1<<6), xxh3.HashString(instanceValue)%(1<<10)
+	hi = uint64(MetricHash(name))<<32 | job<<26 | instance<<16 | uint64(binary.BigEndian.Uint16(h[:]))
 	return hi, binary.BigEndian.Uint64(h[2:])
 }
 

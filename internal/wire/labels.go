@@ -65,11 +65,47 @@ func (r *Reader) Labels() labels.Labels {
 
 // LabelsOf returns the n labels whose names and values AppendLabels wrote as raw, which must be well formed.
 func LabelsOf(raw string, n int) (ls labels.Labels) {
-	if _, ok := shortStrings(raw); ok && labelsAreFlat {
-		*(*string)(unsafe.Pointer(&ls)) = raw
-		return ls
+	if !labelsAreFlat {
+		return buildLabels([]byte(raw), n)
 	}
-	return buildLabels([]byte(raw), n)
+	if _, ok := shortStrings(raw); !ok {
+		raw = flatten(raw)
+	}
+	*(*string)(unsafe.Pointer(&ls)) = raw
+	return ls
+}
+
+// In a flat label set, a length under flatLong takes one byte. Any other is flatLong and three bytes, the lowest first.
+const flatLong = 255
+
+// FlatSize returns what a name or a value adds to labels.Labels.ByteSize.
+func FlatSize(s string) int {
+	if len(s) < flatLong {
+		return 1 + len(s)
+	}
+	return 4 + len(s)
+}
+
+// flatten gives well-formed strings the lengths of a flat label set. A container's cgroup is over 127 bytes long, so this is
+// the way of every series of cAdvisor.
+func flatten(raw string) string {
+	data := unsafe.Slice(unsafe.StringData(raw), len(raw))
+	var flat strings.Builder
+	flat.Grow(len(raw))
+	for len(data) > 0 {
+		n, size := binary.Uvarint(data)
+		if n >= 1<<24 {
+			panic("wire: a label is too long for a label set")
+		}
+		if n < flatLong {
+			flat.WriteByte(byte(n))
+		} else {
+			flat.Write([]byte{flatLong, byte(n), byte(n >> 8), byte(n >> 16)})
+		}
+		flat.Write(data[size:][:n])
+		data = data[size:][n:]
+	}
+	return flat.String()
 }
 
 func buildLabels(raw []byte, n int) labels.Labels {

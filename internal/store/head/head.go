@@ -10,6 +10,7 @@ package head
 
 import (
 	"encoding/binary"
+	"math"
 	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
@@ -18,21 +19,39 @@ import (
 
 // Buffer is a series' way to its samples. It has no pointers, and the zero value has no place yet.
 type Buffer struct {
-	last  float64
-	strip uint32 // with lane a Place, which would take four more bytes
-	lane  uint8
-	known bool
+	last [8]byte // a float64, which would align the buffer and make it 16 bytes
+	// place is the strip, then isKnown, and the lane in the low bits.
+	place uint32
 }
 
+const (
+	isKnown    = lane.Count
+	stripShift = 5
+	// maxStrips is over what a shard's labels would allow.
+	maxStrips = 1 << (32 - stripShift)
+)
+
 // Place returns the series' place.
-func (b *Buffer) Place() Place { return Place{b.strip, b.lane} }
+func (b *Buffer) Place() Place { return Place{b.place >> stripShift, uint8(b.place % lane.Count)} }
+
+func (b *Buffer) setPlace(p Place) { b.place = p.Strip<<stripShift | b.place&isKnown | uint32(p.Lane) }
 
 // Last returns the value that was appended last, even if a file has it by now. It returns false if there has been no
 // Append since Forget.
-func (b *Buffer) Last() (float64, bool) { return b.last, b.known }
+func (b *Buffer) Last() (float64, bool) {
+	return math.Float64frombits(binary.LittleEndian.Uint64(b.last[:])), b.place&isKnown != 0
+}
+
+// remember sets what Last returns, and returns the value before.
+func (b *Buffer) remember(v float64) (previous float64) {
+	previous, _ = b.Last()
+	binary.LittleEndian.PutUint64(b.last[:], math.Float64bits(v))
+	b.place |= isKnown
+	return previous
+}
 
 // Forget makes Last return false until the next Append.
-func (b *Buffer) Forget() { b.known = false }
+func (b *Buffer) Forget() { b.place &^= isKnown }
 
 // generation is what a shard's series have been given between two checkpoints.
 type generation struct {
@@ -146,10 +165,7 @@ func (t *Table) endLines(lines *[EndLines]uintptr) int {
 // Append adds a sample that is later than the others of a live series, and returns about how many bytes that took. The first
 // in a generation takes at least one.
 func (a *Arena) Append(b *Buffer, time int64, v float64) (size int) {
-	previous := b.last
-	b.last = v
-	b.known = true
-	return a.append(b.Place(), time, v, previous)
+	return a.append(b.Place(), time, v, b.remember(v))
 }
 
 func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
@@ -241,8 +257,7 @@ func (a *Arena) split(t *Table, lanes lane.Mask) *Table {
 // Settle gives a series the place that it has joined. If it had another before it retired, its samples come along.
 func (a *Arena) Settle(b *Buffer, p Place) {
 	old := b.Place()
-	b.strip = p.Strip
-	b.lane = p.Lane
+	b.setPlace(p)
 	if old == (Place{}) {
 		return
 	}
@@ -258,11 +273,13 @@ func (a *Arena) Settle(b *Buffer, p Place) {
 	samples.Reset()
 	current, _ := a.Current(old.Strip, old.mask())
 	current.appendAll(&samples, int(old.Lane))
-	known := b.known
+	_, known := b.Last()
 	for k, time := range samples.T {
 		a.Append(b, time, samples.V[k])
 	}
-	b.known = known
+	if !known {
+		b.Forget()
+	}
 }
 
 func tableOfOne(i int, samples *block.Samples) *Table {

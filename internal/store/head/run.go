@@ -5,7 +5,8 @@ import "encoding/binary"
 // AppendRun does what Append does for each of some samples of one series, in less time. There must be at least one.
 func (a *Arena) AppendRun(b *Buffer, times []int64, values []float64) (size int) {
 	size = a.Append(b, times[0], values[0])
-	p, i := b.Place(), int(b.lane)
+	p := b.Place()
+	i := int(p.Lane)
 	capacity := len(a.firstTable(p.Strip).data)
 	t, _ := a.Current(p.Strip, p.mask())
 	for k := 1; k < len(times); k++ {
@@ -20,7 +21,7 @@ func (a *Arena) AppendRun(b *Buffer, times []int64, values []float64) (size int)
 		t, added = a.appendAny(t, i, times[k], values[k], values[k-1])
 		size += added
 	}
-	b.last = values[len(values)-1]
+	b.remember(values[len(values)-1])
 	if len(a.firstTable(p.Strip).data) != capacity {
 		a.noteGrowth(p.Strip, historyShare)
 	}

@@ -59,7 +59,7 @@ func FuzzRuns(f *testing.F) {
 }
 
 func requireSameLane(t *testing.T, want, got *siblings, i int) {
-	require.True(t, sameBits(want.buffers[i].last, got.buffers[i].last))
+	require.Equal(t, want.buffers[i].last, got.buffers[i].last)
 	a, _ := want.Current(want.strip, lane.Only(i))
 	b, _ := got.Current(got.strip, lane.Only(i))
 	require.Equal(t, a.lanes, b.lanes)

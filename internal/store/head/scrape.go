@@ -18,7 +18,7 @@ type Scrape struct {
 
 // Begin sets the strip and the time of an empty scrape.
 func (s *Scrape) Begin(b *Buffer, time int64) {
-	s.strip = b.strip
+	s.strip = b.Place().Strip
 	s.time = time
 }
 
@@ -26,16 +26,16 @@ func (s *Scrape) Begin(b *Buffer, time int64) {
 func (s *Scrape) Empty() bool { return s.lanes == 0 }
 
 // Takes reports whether a series' sample belongs to the scrape.
-func (s *Scrape) Takes(b *Buffer, time int64) bool { return b.strip == s.strip && time == s.time }
+func (s *Scrape) Takes(b *Buffer, time int64) bool {
+	return b.Place().Strip == s.strip && time == s.time
+}
 
 // Add adds a sample that the scrape takes, and that is later than the others of its series.
 func (s *Scrape) Add(b *Buffer, v float64) {
-	i := b.lane % lane.Count
+	i := b.place % lane.Count
 	s.lanes |= 1 << i
 	s.values[i] = v
-	s.previous[i] = b.last
-	b.last = v
-	b.known = true
+	s.previous[i] = b.remember(v)
 }
 
 // Flush appends a scrape's samples, and empties it. Its result is as that of Append.

@@ -10,7 +10,8 @@ import (
 // Load puts b's samples in [mint, maxt] into dst, which must be empty. It reports whether the arena has all that the series
 // has from mint on.
 func (a *Arena) Load(b *Buffer, mint, maxt int64, dst *block.Samples) (covered bool) {
-	p, i := b.Place(), int(b.lane)
+	p := b.Place()
+	i := int(p.Lane)
 	current, _ := a.Current(p.Strip, p.mask())
 	covered = current.reachesBackTo(i, mint)
 	if !covered {

@@ -66,6 +66,9 @@ func (ss *strips) NewStrip(o Origin) uint32 {
 	for ss.taken < len(ss.all) && ss.all[ss.taken].serial != 0 {
 		ss.taken++
 	}
+	if ss.taken >= maxStrips {
+		panic("head: too many strips in one shard")
+	}
 	ss.all = extend(ss.all, ss.taken+1)
 	ss.serial = max(ss.serial+1, 1)
 	ss.all[ss.taken] = strip{serial: ss.serial, source: o.Source, born: uint32(o.Time)}

@@ -42,9 +42,10 @@ func (s *model) add(strip int, lset labels.Labels) (slot uint32) {
 		s.strips = append(s.strips, nil)
 		s.live = append(s.live, 0)
 	}
-	ref := s.Add(wire.AppendLabels(nil, lset))
+	encoded := wire.AppendLabels(nil, lset)
+	ref := s.Add(encoded)
 	for _, sibling := range s.strips[strip] {
-		if shared, ok := s.Rebase(ref.Base, s.members[sibling].Labels.Base); ok {
+		if shared, ok := s.AddLike(encoded, s.members[sibling].Labels.Base); ok {
 			ref = shared
 			break
 		}

@@ -1,10 +1,11 @@
-// Package labelpool holds the labels of a shard's live series, with each pair of a name and a value stored once.
+// Package labelpool holds the labels of live series, with each pair of a name and a value stored once for a whole node.
 //
-// Siblings, such as a histogram's buckets, share one whole set of labels, their base. Each of them adds a variant: the pairs
-// that it has instead of the base's, such as le="0.5". Other sources have the same variants, so those are stored once too.
-// A sibling then takes no room here, and no series gives the collector a pointer to follow.
+// A Dictionary has the pairs, and each shard's Pool has sets of them. Siblings, such as a histogram's buckets, share one whole
+// set, their base. Each of them adds a variant: the pairs that it has instead of the base's, such as le="0.5". Other sources
+// have the same variants, so those are stored once too. A sibling then takes no room here, and no series gives the collector
+// a pointer to follow.
 //
-// Nothing is ever removed: the caller copies the series that are left to a new Pool. Nothing here locks.
+// Nothing is ever removed: the caller copies the series that are left to a new Pool, with a Copier. A Pool does not lock.
 package labelpool
 
 import (
@@ -17,16 +18,39 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Pool adds to a Text. The zero value is empty.
+// Pool adds to a Text. The zero value is empty, and has a Dictionary of its own.
 type Pool struct {
 	Text
 	Added int // sets of labels
 
-	pairs, variants table
-	fresh           bool // Sets ends with a base that only the last Add has returned
+	dictionary *Dictionary
+	brought    int // bytes of the dictionary
+	told       struct{ added, freed int }
+	variants   table
 	// recent has the offset, plus 1, of the last pair in each position. Series mostly come target by target.
-	recent [usualLabels]uint32
+	recent [usualLabels]int
 }
+
+// New returns an empty Pool.
+func New(d *Dictionary) Pool { return Pool{dictionary: d} }
+
+// Uses reports whether the pool's pairs are in d.
+func (p *Pool) Uses(d *Dictionary) bool { return p.dictionary == d }
+
+// SetLive tells the Dictionary how many of the pool's sets are still in use.
+func (p *Pool) SetLive(sets int) {
+	if p.dictionary == nil {
+		return
+	}
+	freed := p.Added - sets
+	p.dictionary.joined.Add(int64(p.Added - p.told.added))
+	p.dictionary.freed.Add(int64(freed - p.told.freed))
+	p.told.added = p.Added
+	p.told.freed = freed
+}
+
+// Bytes returns the pool's memory, with that of the pairs which it was the first to put in the Dictionary.
+func (p *Pool) Bytes() int { return cap(p.Sets) + 4*len(p.variants.slots) + p.brought }
 
 // Add adds labels as wire.AppendLabels wrote them. They become a base.
 func (p *Pool) Add(encoded []byte) Ref {
@@ -35,130 +59,127 @@ func (p *Pool) Add(encoded []byte) Ref {
 	base := binary.AppendUvarint(capacity[:0], uint64(n))
 	for position := range n {
 		next := pair(encoded)
-		base = binary.AppendUvarint(base, p.internPair(next, position))
+		base = binary.AppendUvarint(base, uint64(p.internAt(next, position)))
 		encoded = encoded[len(next):]
 	}
 	p.Added++
-	p.fresh = true
-	return Ref{Base: setOffset(appendTight(&p.Sets, base))}
+	return Ref{Base: p.addBase(base)}
 }
 
-// internPair returns the offset of a pair, which it appends if Pairs lacks it.
-func (p *Pool) internPair(item []byte, position int) uint64 {
-	recent := &p.recent[position%usualLabels]
-	if *recent != 0 && bytes.HasPrefix(p.Pairs[*recent-1:], item) {
-		return uint64(*recent - 1)
+// AddLike is Add for labels that become a variant of a base. It adds nothing, and returns false, unless the two have the same names.
+func (p *Pool) AddLike(encoded []byte, base uint32) (Ref, bool) {
+	n, encoded := uvarint(encoded)
+	m, offsets := uvarint(p.Sets[base:])
+	if n != m {
+		return Ref{}, false
 	}
-	at := p.pairs.intern(&p.Pairs, item, pair)
-	if at < math.MaxUint32 {
-		*recent = uint32(at + 1)
+	type change struct {
+		position int
+		pair     []byte
+	}
+	var capacity [usualLabels]change
+	changes := capacity[:0]
+	for position := range n {
+		var at int
+		at, offsets = uvarint(offsets)
+		name, _, rest := split(encoded)
+		own := encoded[:len(encoded)-len(rest)]
+		encoded = rest
+		if bytes.HasPrefix(p.pairs.from(at), own) {
+			continue
+		}
+		if p.name(at) != borrow(name) {
+			return Ref{}, false
+		}
+		changes = append(changes, change{position, own})
+	}
+	p.Added++
+	if len(changes) == 0 {
+		return Ref{Base: base}, true
+	}
+	var room [128]byte
+	variant := binary.AppendUvarint(room[:0], uint64(len(changes)))
+	for _, c := range changes {
+		variant = binary.AppendUvarint(variant, uint64(c.position))
+		variant = binary.AppendUvarint(variant, uint64(p.internAt(c.pair, c.position)))
+	}
+	return Ref{Base: base, Variant: p.addVariant(variant)}, true
+}
+
+// internAt is addPair for a pair that has some position in its set.
+func (p *Pool) internAt(item []byte, position int) int {
+	recent := &p.recent[position%usualLabels]
+	if *recent == 0 || !bytes.HasPrefix(p.pairs.from(*recent-1), item) {
+		*recent = 1 + p.addPair(item)
+	}
+	return *recent - 1
+}
+
+// addPair returns the offset of a pair, which it adds if the Dictionary lacks it.
+func (p *Pool) addPair(item []byte) int {
+	if p.dictionary == nil {
+		p.dictionary = NewDictionary()
+	}
+	at, size := p.dictionary.intern(item)
+	p.brought += size
+	if at>>chunkBits >= len(p.pairs) {
+		p.pairs = *p.dictionary.chunks.Load()
 	}
 	return at
 }
 
-// setOffset narrows an offset in Sets. A shard's series would fill hundreds of gigabytes before that fails.
-func setOffset(at uint64) uint32 {
-	if at >= math.MaxUint32 {
+// addBase and addVariant return the fields of a Ref.
+func (p *Pool) addBase(set []byte) uint32    { return appendTight(&p.Sets, set) }
+func (p *Pool) addVariant(set []byte) uint32 { return 1 + p.variants.intern(&p.Sets, set) }
+
+// appendTight grows some sets by an eighth at a time, and returns where another went.
+func appendTight(sets *[]byte, set []byte) uint32 {
+	at := len(*sets)
+	if at >= math.MaxUint32-1 { // A shard's series would fill hundreds of gigabytes first.
 		panic("labelpool: over 4 GiB of sets")
 	}
+	if cap(*sets)-at < len(set) {
+		*sets = append(make([]byte, 0, at+at/8+2*len(set)), *sets...)
+	}
+	*sets = append(*sets, set...)
 	return uint32(at)
 }
 
-// Rebase returns the labels of a base as a variant of another. It returns false unless the two have the same label names.
-// If the last Add returned own, and no copy of the Text has been made since, then own's room is used again.
-func (p *Pool) Rebase(own, onto uint32) (Ref, bool) {
-	n, mine := uvarint(p.Sets[own:])
-	m, theirs := uvarint(p.Sets[onto:])
-	if n != m || own == onto {
-		return Ref{Base: own}, own == onto
-	}
-	var capacity [128]byte
-	changes := capacity[:0]
-	count := 0
-	for position := range n {
-		var a, b int
-		a, mine = uvarint(mine)
-		b, theirs = uvarint(theirs)
-		if a == b {
-			continue
-		}
-		if p.name(a) != p.name(b) {
-			return Ref{Base: own}, false
-		}
-		changes = binary.AppendUvarint(changes, uint64(position))
-		changes = binary.AppendUvarint(changes, uint64(a))
-		count++
-	}
-	if p.fresh && len(mine) == 0 {
-		p.Sets = p.Sets[:own]
-	}
-	p.fresh = false
-	var whole [160]byte
-	encoded := append(binary.AppendUvarint(whole[:0], uint64(count)), changes...)
-	return Ref{Base: onto, Variant: 1 + setOffset(p.variants.intern(&p.Sets, encoded, variant))}, true
-}
-
-// appendTight grows a text by an eighth at a time, and returns where b went.
-func appendTight(text *[]byte, b []byte) uint64 {
-	at := len(*text)
-	if cap(*text)-at < len(b) {
-		*text = append(make([]byte, 0, at+at/8+2*len(b)), *text...)
-	}
-	*text = append(*text, b...)
-	return uint64(at)
-}
-
-// table finds the items of one kind in a text. No item of that kind is the beginning of another.
+// table finds the variants among some sets. No variant is the beginning of another.
 type table struct {
 	slots []uint32 // open addressing; holds an offset plus 1; at most three quarters full
 	items int
 	seed  uint64
 }
 
-// A cutter returns the item that some bytes begin with.
-type cutter func([]byte) []byte
-
-// intern returns the offset of an item, which it appends if the text lacks it.
-func (t *table) intern(text *[]byte, item []byte, cut cutter) uint64 {
-	slot := t.slotFor(*text, item, cut)
-	if *slot != 0 {
-		return uint64(*slot - 1)
-	}
-	at := appendTight(text, item)
-	t.share(slot, at)
-	return at
-}
-
-// slotFor is probe in a table that has room.
-func (t *table) slotFor(text, item []byte, cut cutter) *uint32 {
+// intern returns the offset of a variant, which it appends if the sets lack it.
+func (t *table) intern(sets *[]byte, item []byte) uint32 {
 	if 4*t.items >= 3*len(t.slots) {
-		t.grow(text, cut)
+		t.grow(*sets)
 	}
-	return t.probe(text, item)
-}
-
-func (t *table) share(slot *uint32, at uint64) {
-	if at < math.MaxUint32 { // further items are not shared
-		*slot = uint32(at + 1)
+	slot := t.probe(*sets, item)
+	if *slot == 0 {
+		*slot = 1 + appendTight(sets, item)
 		t.items++
 	}
+	return *slot - 1
 }
 
-func (t *table) probe(text, item []byte) *uint32 {
+func (t *table) probe(sets, item []byte) *uint32 {
 	for i := xxh3.HashSeed(item, t.seed); ; i++ {
-		if slot := &t.slots[i&uint64(len(t.slots)-1)]; *slot == 0 || bytes.HasPrefix(text[*slot-1:], item) {
+		if slot := &t.slots[i&uint64(len(t.slots)-1)]; *slot == 0 || bytes.HasPrefix(sets[*slot-1:], item) {
 			return slot
 		}
 	}
 }
 
-func (t *table) grow(text []byte, cut cutter) {
+func (t *table) grow(sets []byte) {
 	old := t.slots
 	t.slots = make([]uint32, 1<<bits.Len(uint(len(old)+8)))
 	t.seed = rand.Uint64()
 	for _, at := range old {
 		if at != 0 {
-			*t.probe(text, cut(text[at-1:])) = at
+			*t.probe(sets, variant(sets[at-1:])) = at
 		}
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/wire"
@@ -32,42 +34,130 @@ func TestEverySetComesBack(t *testing.T) {
 			if !sameNames {
 				b.Del(text()).Set("other", "x")
 			}
-			ref, shared := p.Rebase(p.Add(wire.AppendLabels(nil, b.Labels())).Base, first.Base)
+			encoded := wire.AppendLabels(nil, b.Labels())
+			ref, shared := p.AddLike(encoded, first.Base)
 			require.Equal(t, sameNames, shared)
+			if !shared {
+				ref = p.Add(encoded)
+			}
+			require.True(t, p.Equal(ref, encoded))
+			require.Equal(t, labels.Equal(lset, b.Labels()), p.Equal(first, encoded))
 			want[ref] = b.Labels()
 		}
 	}
-	restored := NewRestorer(p.Text, p.Added)
+	var (
+		stored   Stored
+		restored Pool
+		original = p.Text
+	)
+	saver, saved := stored.Fill(p.Text), map[Ref]Ref{}
+	for ref := range want {
+		saved[ref] = saver.Copy(ref)
+	}
+	restorer := restored.Restore(stored)
+	sameDictionary, otherDictionary := p, p
+	toSame, toOther := sameDictionary.Renew(p.dictionary), otherDictionary.Renew(NewDictionary())
 	for ref, lset := range want {
+		back, whole := restorer.Copy(saved[ref])
+		require.True(t, whole)
+		copies := map[*Text]Ref{&original: ref, &restored.Text: back, &sameDictionary.Text: toSame.Copy(ref), &otherDictionary.Text: toOther.Copy(ref)}
 		name := text()
-		require.True(t, restored.Keep(ref))
-		require.True(t, labels.Equal(lset, restored.Labels(ref)))
-		require.Equal(t, lset.Get(name), restored.Get(ref, name))
+		for in, ref := range copies {
+			require.True(t, labels.Equal(lset, in.Labels(ref)))
+			require.Equal(t, lset.Get(name), in.Get(ref, name))
+		}
 	}
 }
+
+func encode(pairs ...string) []byte { return wire.AppendLabels(nil, labels.FromStrings(pairs...)) }
 
 func TestSeriesShareTheirPairs(t *testing.T) {
 	var p Pool
 	for i := range 10_000 {
-		p.Add(wire.AppendLabels(nil, labels.FromStrings("__name__", "http_requests_total", "code", fmt.Sprint(i%10), "pod", fmt.Sprint("a-long-name-", i/10))))
+		p.Add(encode("__name__", "http_requests_total", "code", fmt.Sprint(i%10), "pod", fmt.Sprint("a-long-name-", i/10)))
 	}
-	require.Less(t, len(p.Pairs)+len(p.Sets), 10*10_000)
+	require.Less(t, p.Bytes(), 10*10_000)
 }
 
 func TestSiblingsTakeNoRoom(t *testing.T) {
 	var p Pool
 	addPod := func(pod string, codes int) (size int) {
-		size = -len(p.Pairs) - len(p.Sets)
-		var first Ref
-		for code := range codes {
-			ref := p.Add(wire.AppendLabels(nil, labels.FromStrings("code", fmt.Sprint(code), "pod", pod)))
-			if code == 0 {
-				first = ref
-			}
-			p.Rebase(ref.Base, first.Base)
+		size = -p.brought - len(p.Sets)
+		first := p.Add(encode("code", "0", "pod", pod))
+		for code := 1; code < codes; code++ {
+			p.AddLike(encode("code", fmt.Sprint(code), "pod", pod), first.Base)
 		}
-		return size + len(p.Pairs) + len(p.Sets)
+		return size + p.brought + len(p.Sets)
 	}
 	addPod("a", 100)
 	require.Equal(t, addPod("b", 1), addPod("c", 100))
+}
+
+func TestPoolsThatAddAtOnceStoreEachPairOnce(t *testing.T) {
+	const pods = 5000
+	pod := func(i int) []byte { return encode("pod", fmt.Sprint(i, strings.Repeat("x", i%100+i/4990*chunkBytes))) }
+	var alone Pool
+	for i := range pods {
+		alone.Add(pod(i))
+	}
+	d := NewDictionary()
+	var adding sync.WaitGroup
+	for seed := range uint64(4) {
+		adding.Go(func() {
+			p := New(d)
+			for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(pods) {
+				assert.Equal(t, pod(i), p.Append(nil, p.Add(pod(i))))
+			}
+		})
+	}
+	adding.Wait()
+	require.Equal(t, alone.dictionary.size.Load(), d.size.Load())
+}
+
+func TestADictionaryIsReplacedOnlyWhenMuchOfItIsUnused(t *testing.T) {
+	var ds Dictionaries
+	p := New(ds.Current())
+	var refs []Ref
+	for i := range 30_000 {
+		refs = append(refs, p.Add(encode("id", fmt.Sprint(i))))
+	}
+	keep := func(n int) (replaced bool) {
+		refs = refs[len(refs)-n:]
+		p.SetLive(n)
+		d := ds.Current()
+		replaced = !p.Uses(d)
+		c := p.Renew(d)
+		for i := range refs {
+			refs[i] = c.Copy(refs[i])
+		}
+		p.SetLive(n)
+		return replaced
+	}
+	require.False(t, keep(30_000), "growth leaves nothing unused")
+	require.True(t, keep(29_000), "the first does not know how much of it has been in use")
+	require.False(t, keep(25_000))
+	require.True(t, keep(15_000), "a third have gone")
+
+	long := p.Add(encode("id", strings.Repeat("x", 1<<20)))
+	require.NotZero(t, long)
+	require.True(t, keep(15_000), "one that had most of the bytes has gone")
+	require.Less(t, p.Bytes(), 500_000)
+}
+
+func FuzzRestore(f *testing.F) {
+	var (
+		p      Pool
+		stored Stored
+	)
+	ref, _ := p.AddLike(encode("a", "1", "b", "3"), p.Add(encode("a", "1", "b", "2")).Base)
+	ref = stored.Fill(p.Text).Copy(ref)
+	f.Add(stored.Pairs, stored.Sets, ref.Base, ref.Variant)
+	f.Add(stored.Pairs, stored.Sets, ref.Variant-1, ref.Variant)
+	f.Add(stored.Pairs[:5], stored.Sets, ref.Base, ref.Variant)
+	f.Fuzz(func(_ *testing.T, pairs, sets []byte, base, variant uint32) {
+		var p Pool
+		if ref, whole := p.Restore(Stored{pairs, sets}).Copy(Ref{base, variant}); whole {
+			p.Labels(ref)
+		}
+	})
 }

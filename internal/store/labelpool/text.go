@@ -18,8 +18,7 @@ type Ref struct {
 
 // Text holds labels. It only grows, so a copy of it may be read while its Pool changes.
 type Text struct {
-	// Pairs has names and values as wire.AppendLabels writes them.
-	Pairs []byte
+	pairs chunks // of a Dictionary
 	// Sets has bases and variants, which are made of uvarints. A base is a count, and the offsets of so many pairs. A variant
 	// is a count, and so many times a position in the base with the offset of the pair that takes it. Positions ascend.
 	Sets []byte
@@ -60,12 +59,12 @@ func variant(p []byte) []byte {
 func borrow(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p)) }
 
 func (t *Text) name(at int) string {
-	n, p := uvarint(t.Pairs[at:])
+	n, p := uvarint(t.pairs.from(at))
 	return borrow(p[:n])
 }
 
 func (t *Text) value(at int) string {
-	_, value, _ := split(t.Pairs[at:])
+	_, value, _ := split(t.pairs.from(at))
 	return borrow(value)
 }
 
@@ -102,7 +101,7 @@ func (t *Text) Append(dst []byte, r Ref) []byte {
 
 func (t *Text) appendPairs(dst []byte, offsets []int) []byte {
 	for _, at := range offsets {
-		dst = append(dst, pair(t.Pairs[at:])...)
+		dst = append(dst, pair(t.pairs.from(at))...)
 	}
 	return dst
 }
@@ -111,16 +110,28 @@ func (t *Text) appendPairs(dst []byte, offsets []int) []byte {
 func (t *Text) Labels(r Ref) labels.Labels {
 	var (
 		capacity [usualLabels]int
-		text     [512]byte
+		text     [1024]byte
 	)
 	offsets := t.appendOffsets(capacity[:0], r)
 	return wire.LabelsOf(string(t.appendPairs(text[:0], offsets)), len(offsets))
 }
 
-// Equal reports whether a set is lset. It does not build the set.
-func (t *Text) Equal(r Ref, lset labels.Labels) bool {
-	var stored, given [1024]byte
-	return bytes.Equal(t.Append(stored[:0], r), wire.AppendLabels(given[:0], lset))
+// Equal reports whether a set is some labels, as wire.AppendLabels wrote them. It does not build the set.
+func (t *Text) Equal(r Ref, encoded []byte) bool {
+	var capacity [usualLabels]int
+	offsets := t.appendOffsets(capacity[:0], r)
+	n, encoded := uvarint(encoded)
+	if n != len(offsets) {
+		return false
+	}
+	for _, at := range offsets {
+		next := pair(encoded)
+		if !bytes.HasPrefix(t.pairs.from(at), next) {
+			return false
+		}
+		encoded = encoded[len(next):]
+	}
+	return true
 }
 
 // Warm brings some bases and their pairs into the processor's cache. Labels would wait for each in turn, and here the waits
@@ -135,7 +146,7 @@ func (t *Text) Warm(bases []uint32) (sum byte) {
 		offsets = t.appendOffsets(offsets, Ref{Base: base})
 		if len(offsets) > len(capacity)-usualLabels || k == len(bases)-1 {
 			for _, at := range offsets {
-				sum += t.Pairs[at]
+				sum += t.pairs.from(at)[0]
 			}
 			offsets = offsets[:0]
 		}

@@ -340,11 +340,11 @@ func (ch *Chooser) EndStreams(slots []uint32) []uint32 {
 	})
 }
 
-// Note follows each sample that is stored in a slot of c. v is a histogram's count, gap is the slot's as in Series, and oldest is
-// that of the whole series. Note returns true if the sample is simply shown, and the caller must then tell readers of an append.
+// Note follows each sample that is stored in a slot of c. v is a histogram's count, and gap is the slot's as in Series.
+// Note returns true if the sample is simply shown, and the caller must then tell readers of an append.
 //
 // In a settled series most samples need no look at any other. The rest wait for EndEntry.
-func (ch *Chooser) Note(c *Choice, slot uint32, t int64, v float64, appended bool, gap int32, oldest int64) (shown bool) {
+func (ch *Chooser) Note(c *Choice, slot uint32, t int64, v float64, appended bool, gap int32) (shown bool) {
 	if slot == c.slot {
 		c.othersUntil = max(c.othersUntil, t)
 	}
@@ -355,7 +355,7 @@ func (ch *Chooser) Note(c *Choice, slot uint32, t int64, v float64, appended boo
 		c.newest = t
 		c.gap = int32(ahead)
 		if c.kin.list != nil {
-			ch.noteKinSample(c, nil, t, v, appended, gap, oldest)
+			ch.noteKinSample(c, nil, t, v, appended, gap)
 		}
 		return true
 	}
@@ -365,7 +365,7 @@ func (ch *Chooser) Note(c *Choice, slot uint32, t int64, v float64, appended boo
 		own = &c.streams[rank]
 	}
 	if c.kin.list != nil {
-		ch.noteKinSample(c, own, t, v, appended, gap, oldest)
+		ch.noteKinSample(c, own, t, v, appended, gap)
 	}
 	covered := c.hiddenFrom <= t && ahead <= c.patience()
 	if isRoutine && covered && rank > c.rank(c.lead) && !own.isResult {

@@ -27,7 +27,7 @@ type kinReview struct {
 
 // noteKinSample follows each sample of a series with kin. own is its stream, unless it is known to be no dedup.Event.
 // The other arguments are those of Note.
-func (ch *Chooser) noteKinSample(c *Choice, own *stream, t int64, v float64, appended bool, gap int32, oldest int64) {
+func (ch *Chooser) noteKinSample(c *Choice, own *stream, t int64, v float64, appended bool, gap int32) {
 	w := kinWrite{Range: segment.Instant(t), choice: c}
 	mayBeEvent := false
 	if own != nil {
@@ -51,7 +51,7 @@ func (ch *Chooser) noteKinSample(c *Choice, own *stream, t int64, v float64, app
 		}
 	}
 	near := w.Widened(dedup.KinReach)
-	near.MinT = max(near.MinT, oldest)
+	near.MinT = max(near.MinT, ch.shard.At(c.slot).Oldest)
 	switch {
 	case !mayBeEvent && ch.listsEvents(c, near) && !slices.ContainsFunc(eventsWithin(c.kin.events, near), w.reaches):
 		if n := len(c.kin.events); n > 0 && c.kin.events[n-1].T < near.MinT { // They are seldom needed again.

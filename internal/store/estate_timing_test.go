@@ -1,0 +1,46 @@
+package store_test
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/estate"
+	"harborline.example/tidemark/internal/bubble"
+)
+
+var (
+	estateScale  = flag.Float64("estate-scale", 0, "measure the store under this share of the estate")
+	estateShards = flag.Int("estate-shards", 128, "on so many shards")
+	estateSeed   = flag.Uint64("estate-seed", 1, "with this seed")
+)
+
+// TestWhatTheEstateCosts is a benchmark, which needs the simulated clock. It logs what each minute of twenty costs.
+func TestWhatTheEstateCosts(t *testing.T) {
+	if *estateScale == 0 {
+		t.Skip("needs -estate-scale, such as 0.01")
+	}
+	bubble.Test(t, func(t *testing.T) {
+		n := newEstateNode(t, estate.Config{Seed: *estateSeed, Scale: *estateScale}, *estateShards)
+		n.scrape(time.Minute)
+		t.Logf("%d series: %d ns for each, with its first samples", n.births, int(n.applying)/n.births)
+		var heap float64
+		for minute := 2; minute <= 20; minute++ {
+			if minute == 11 {
+				n.samples, n.applying = 0, 0
+			}
+			n.scrape(time.Minute)
+			if minute > 10 {
+				heap += n.heap() / 10 / float64(n.Series)
+			}
+			if minute%5 == 0 {
+				n.sweep()
+			}
+			if minute%10 == 0 {
+				t.Logf("checkpoint: %d ns a series", int(threadTime(t, n.checkpoint))/n.Series)
+			}
+		}
+		t.Logf("%.0f bytes a series, %d ns a sample", heap, int(n.applying)/n.samples)
+		t.Logf("opening: %d ns a series", int(threadTime(t, n.reopen))/n.Series)
+	})
+}
