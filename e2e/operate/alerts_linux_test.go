@@ -17,7 +17,6 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
 )
@@ -176,13 +175,24 @@ func TestAlertsOfTooLittleRoom(t *testing.T) {
 	m := watch(t, rig.Options{Nodes: 4, Flags: map[string][]string{"node": {"--memory", "48MiB"}, "controller": {"--rebuild-after", "5s"}}})
 	require.False(t, m.firing("TidemarkNoRoomForALoss"))
 	// Four nodes have about 70% of their series limit each, so three would have 93%.
-	const perMetric = (48 << 20) / cluster.MemoryPerSeries * 93 / 100 / 30
-	for metric := range 30 {
-		var series []promql.Series
-		for id := range perMetric {
-			series = append(series, m.sample(fmt.Sprintf(`m%d{id="%d"}`, metric, id)))
+	// The limit follows the series' bytes, so it is known only once many have come.
+	for written := 0; ; {
+		perMetric := int(m.At(m.Nodes[0].HTTP).Metric("tidemark_series_limit")) * 93 / 100 / 30
+		if perMetric <= written {
+			break
 		}
-		m.Write(series...)
+		for metric := range 30 {
+			var series []promql.Series
+			for id := written; id < perMetric; id++ {
+				series = append(series, m.sample(fmt.Sprintf(`m%d{id="%d"}`, metric, id)))
+			}
+			m.Write(series...)
+		}
+		written = perMetric
+		rig.Until(t, "the node has measured its series", func() bool {
+			node := m.At(m.Nodes[0].HTTP)
+			return node.Metric("tidemark_series_counted") == node.Metric("tidemark_store_live_series")
+		})
 	}
 	m.await(nil, "TidemarkNoRoomForALoss")
 	require.False(t, m.firing("TidemarkNoRoomToRepair"))

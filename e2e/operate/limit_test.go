@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -19,8 +21,8 @@ import (
 func TestANoisySenderAtTheSeriesLimitHarmsNoOneElse(t *testing.T) {
 	suite.Large(t)
 	rig.Parallel(t)
-	const limit = 128 << 20 / 1500
-	c := rig.Start(t, rig.Options{Flags: map[string][]string{"node": {"--memory", "128MiB"}}})
+	const memory, offered = 64 << 20, 200_000
+	c := rig.Start(t, rig.Options{Flags: map[string][]string{"node": {"--memory", fmt.Sprint(memory)}}})
 	// send scrapes some series of a job, in batches, and returns the last refusal.
 	send := func(job string, from, to int, v float64) (refusal string) {
 		now := time.Now().UnixMilli()
@@ -40,13 +42,16 @@ func TestANoisySenderAtTheSeriesLimitHarmsNoOneElse(t *testing.T) {
 		return c.Ask(rig.Query{Expr: "count(" + expr + ")", End: time.Now().UnixMilli()}.Exactly()).Values()[0]
 	}
 	require.Empty(t, send("api", 0, 20_000, 1))
-	refusal := send("noisy", 0, 2*limit, 1)
-	require.Contains(t, refusal, fmt.Sprint("limit of ", limit, " series"))
+	refusal := send("noisy", 0, offered, 1)
+	named := regexp.MustCompile(`limit of (\d+) series`).FindStringSubmatch(refusal)
+	require.NotNil(t, named, refusal)
+	limit, err := strconv.ParseFloat(named[1], 64)
+	require.NoError(t, err)
 	require.Contains(t, refusal, "noisy_total")
 	stored := count("noisy_total")
 	require.InDelta(t, limit-20_000, stored, limit/4)
 
-	require.NotEmpty(t, send("noisy", 0, 2*limit, 2))
+	require.NotEmpty(t, send("noisy", 0, offered, 2))
 	require.GreaterOrEqual(t, count("noisy_total == 2"), stored, "known series are stored")
 	require.Empty(t, send("newcomer", 0, 1000, 1))
 	require.Empty(t, send("api", 0, 20_000, math.Float64frombits(value.StaleNaN)))
@@ -61,5 +66,5 @@ func TestANoisySenderAtTheSeriesLimitHarmsNoOneElse(t *testing.T) {
 	for _, n := range c.Nodes {
 		refused += c.At(n.HTTP).Metric("tidemark_series_refused_total")
 	}
-	require.Greater(t, refused, float64(limit))
+	require.Greater(t, refused, offered-stored)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// MemoryPerSeries sets a node's series limit from its --memory, so that live series may fill about half of it.
+// MemoryPerSeries sets the series limit of an empty node from its --memory, and that of any node of 0.5.0.
 const MemoryPerSeries = 1500
 
 // Shares of a node's disk and of its series limit, in percent.
@@ -49,6 +49,8 @@ type Capacity struct {
 	// Shards has every copy on the node, also those that are still arriving or no longer wanted.
 	Shards    map[ShardID]Size `json:"shards,omitempty"`
 	MaxSeries int64            `json:"max_series,omitempty"`
+	// Memory is the node's --memory, or 0 from 0.5.0. MaxSeries follows what the node's series take of that.
+	Memory int64 `json:"memory,omitempty"`
 	// FreeBytes can be written before the node refuses samples for lack of space.
 	FreeBytes int64 `json:"free_bytes,omitempty"`
 	// Disk is equal for nodes that share a file system, and so their FreeBytes. It is empty if that is not known.

@@ -3,6 +3,7 @@ package store
 import (
 	"iter"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -53,6 +54,8 @@ type counts struct {
 	touched []uint32 // the slots whose standing the entry being applied may have changed
 	changes []Change // that groups and counter have not been given yet
 	late    []Late   // likewise
+
+	resident, bytes atomic.Int64 // see SeriesMemory, which reads them without mu
 }
 
 // MetricCount is what one metric has on a shard. A series whose newest sample a restore or an import has brought is in
@@ -151,6 +154,7 @@ func (sh *Shard) recount(now time.Time) {
 		c.late = sh.appendLate(c.late, slot, v, now)
 	}
 	if len(c.changes)+len(c.late) > 0 {
+		c.bytes.Store(sh.seriesBytes())
 		c.publish()
 	}
 	c.touched = nil
@@ -163,6 +167,7 @@ func (c *counts) publish() {
 	for _, change := range c.changes {
 		count := c.groups[change.Group].Plus(change.Count, 1)
 		c.groups[change.Group] = count
+		c.resident.Add(change.Resident)
 		if count == (Count{}) {
 			delete(c.groups, change.Group)
 		}
@@ -305,6 +310,7 @@ func (sh *Shard) Review(now time.Time) {
 		sh.mu.RLock()
 		more = int(from+reviewRun) < len(sh.live.places)
 		changed, late = sh.reviewFrom(from, now, changed[:0], late[:0])
+		sh.counts.bytes.Store(sh.seriesBytes())
 		if len(late) > 0 {
 			sh.counts.counter(nil, late)
 		}

@@ -9,7 +9,7 @@ import (
 
 // Shortage returns what the nodes lack to take over the copies on lost and leaving nodes.
 func Shortage(m *cluster.Map, r Reports) cluster.Shortage {
-	return survey(m, r).evacuateUnwanted().shortage()
+	return survey(m, r).evacuateUnwanted().shortage(memoryPerSeries(r.Capacities))
 }
 
 // ZoneShortage is Shortage if no shard may get more copies in one zone than the number of zones makes necessary.
@@ -31,7 +31,7 @@ func ZoneShortage(m *cluster.Map, r Reports) cluster.Shortage {
 			}
 		}
 	}
-	return e.shortage()
+	return e.shortage(memoryPerSeries(r.Capacities))
 }
 
 // lightestApart returns the node that would take old's copy of shard s in a zone that is due one, or nil. A node that is restarting
@@ -64,8 +64,9 @@ func Headroom(m *cluster.Map, r Reports) cluster.Headroom {
 			h.SharingZone++
 		}
 	}
+	perSeries := memoryPerSeries(r.Capacities)
 	now := f.evacuateUnwanted()
-	h.Now = now.shortage()
+	h.Now = now.shortage(perSeries)
 	if f.staying <= f.copies { // every node has every shard, so no amount of room would help
 		return h
 	}
@@ -75,7 +76,7 @@ func Headroom(m *cluster.Map, r Reports) cluster.Headroom {
 		}
 		after := evacuation{copies: now.copies, size: now.size}
 		f.tryLoss(n, &after)
-		need := after.shortage()
+		need := after.shortage(perSeries)
 		worse := cmp.Or(cmp.Compare(need.DiskBytes, h.AfterLoss.DiskBytes), cmp.Compare(need.Copies, h.AfterLoss.Copies)) > 0
 		mostMemory := max(need.MemoryBytes, h.AfterLoss.MemoryBytes)
 		if worse {
@@ -104,13 +105,30 @@ type movedCopy struct {
 // cluster.SafePercent, because a disk also holds the log and a reserve, and shards never fill a node exactly.
 const advisedPercent = 65
 
-func (e evacuation) shortage() cluster.Shortage {
+func (e evacuation) shortage(perSeries int64) cluster.Shortage {
 	withMargin := func(amount int64) int64 { return (amount*100 + advisedPercent - 1) / advisedPercent }
 	return cluster.Shortage{
 		Copies:      e.copies,
 		DiskBytes:   withMargin(e.size.Bytes),
-		MemoryBytes: withMargin(e.size.Series) * cluster.MemoryPerSeries,
+		MemoryBytes: withMargin(e.size.Series) * perSeries,
 	}
+}
+
+// memoryPerSeries returns how much --memory the cluster's series take of a limit. Nodes count by the series that they hold,
+// since an empty one has only a guess.
+func memoryPerSeries(reports map[cluster.ID]cluster.Capacity) int64 {
+	var memory, series int64
+	for _, c := range reports {
+		perSeries := int64(cluster.MemoryPerSeries)
+		if c.Memory > 0 && c.MaxSeries > 0 {
+			perSeries = c.Memory / c.MaxSeries
+		}
+		for _, size := range c.Shards {
+			memory += size.Series * perSeries
+			series += size.Series
+		}
+	}
+	return memory / max(series, 1)
 }
 
 // endMoves frees the room that the present moves will. The fleet is of no use for a round afterwards.

@@ -77,7 +77,8 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	shards, st, bucket, err := openShards(p, agent, cfg)
+	heap := new(heapMeter)
+	shards, st, bucket, err := openShards(p, agent, cfg, heap)
 	if err != nil {
 		return err
 	}
@@ -86,17 +87,21 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, Upkeep: budget.Upkeep, BackfillLimit: cfg.BackfillLimit,
-		Spare:     func() int64 { return spareMemory(cfg.Memory, st.Stats().Weight) },
+		Spare:     func() int64 { return summaryBudget(cfg.Memory, shards.HeldMemory()) - budget.Bytes },
 		SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
 		Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	shards.SetWarmth(keeper.CoversCopies)
 	effort := newEffortMeter(time.Now(), processCPU())
-	serve.New(serve.Config{
+	reads := serve.New(serve.Config{
 		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Map: agent.Map, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
+		Shared: func() int64 { return queryBudget(cfg.Memory, shards.HeldMemory(), keeper.Bytes()) },
 		Logger: p.Logger, Registerer: p.Registry,
-	}).Register(p.Server)
+	})
+	reads.Register(p.Server)
+	heap.keeper.Store(keeper)
+	heap.reads.Store(reads)
 	serveMetricNames(p.Server, agent.Map, shards)
 	widening := wideningReporter{shards, effort, agent.Map, bucket.SavedGrids}
 	widening.serveCensus(p.Server)
@@ -143,7 +148,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	return nil
 }
 
-func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host, *store.Store, *uploader.Uploader, error) {
+func openShards(p *process.Process, agent *member.Agent, cfg Config, heap *heapMeter) (*host.Host, *store.Store, *uploader.Uploader, error) {
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxOffloadBytes: p.Memory / 4, MaxMappings: maxMappings(),
@@ -160,7 +165,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"), BallastFile: filepath.Join(p.Dir, "ballast"),
-		MaxLogBytes: p.Memory, MaxUnflushedBytes: p.Memory / 8,
+		MaxLogBytes: p.Memory, MaxUnflushedBytes: p.Memory / 8, Memory: p.Memory, Heap: heap.read,
 		MaxSeries: p.Memory / cluster.MemoryPerSeries, CheckpointEvery: cfg.CheckpointEvery, Logger: p.Logger, Registerer: p.Registry,
 		Seed: bucket.Seed, SavedCopies: bucket.SavedCopies, Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
 	})
@@ -171,11 +176,4 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	damage.connect(h.Damaged)
 	p.Defer(bucket.Start(h, p.Server))
 	return h, st, bucket, nil
-}
-
-// spareMemory is what live series leave of their half of a node's memory, up to as much as takes summaries from a quarter to two
-// fifths. It moves in steps, so that the planner need not hear of each new series.
-func spareMemory(memory, weight int64) int64 {
-	unit := max(memory/100, 1)
-	return min(max(memory/2-weight*cluster.MemoryPerSeries/2, 0)/unit, 15) * unit
 }

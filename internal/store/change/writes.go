@@ -2,6 +2,7 @@ package change
 
 import (
 	"math"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
 )
@@ -156,4 +157,9 @@ func (w *Writes) oldestUnlisted(metric uint32, since uint64) int64 {
 		t = min(t, w.shared.Oldest(since))
 	}
 	return t
+}
+
+// MetricBytes returns the memory that each metric takes before it has late samples.
+func (w *Writes) MetricBytes() int64 {
+	return int64(unsafe.Sizeof(metricWrites{}) + unsafe.Sizeof(w.lastTimely[0]))
 }

@@ -1,6 +1,8 @@
 package claims
 
 import (
+	"unsafe"
+
 	"harborline.example/tidemark/internal/store/writers"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -8,6 +10,12 @@ import (
 // Writers is who writes each live series of OTLP senders. The zero value is empty.
 type Writers struct {
 	bySlot []*writers.Series // Other series have nil, or are past its end.
+	series int64             // that are not nil
+}
+
+// Bytes returns the memory that the state takes, if each series has one writer.
+func (ws *Writers) Bytes() int64 {
+	return int64(cap(ws.bySlot))*int64(unsafe.Sizeof(ws.bySlot[0])) + ws.series*writers.SeriesBytes
 }
 
 // Has reports whether OTLP senders write a live series.
@@ -17,6 +25,9 @@ func (ws *Writers) set(slot uint32, state *writers.Series) {
 	if missing := int(slot) + 1 - len(ws.bySlot); missing > 0 {
 		ws.bySlot = append(ws.bySlot, make([]*writers.Series, missing)...)
 	}
+	if ws.bySlot[slot] == nil {
+		ws.series++
+	}
 	ws.bySlot[slot] = state
 }
 
@@ -24,6 +35,9 @@ func (ws *Writers) set(slot uint32, state *writers.Series) {
 func (ws *Writers) Forget(slot uint32) {
 	if int(slot) >= len(ws.bySlot) {
 		return
+	}
+	if ws.bySlot[slot] != nil {
+		ws.series--
 	}
 	ws.bySlot[slot] = nil
 	for n := len(ws.bySlot); n > 0 && ws.bySlot[n-1] == nil; n-- {
@@ -48,6 +62,7 @@ func Read(r *wire.Reader, isLive func(slot uint32) bool) (ws Writers) {
 		var state *writers.Series
 		if r.Bool() {
 			state = writers.Read(r)
+			ws.series++
 		}
 		if state != nil && !isLive(uint32(len(ws.bySlot))) {
 			r.Failf("an OTLP state for slot %d, which is free", len(ws.bySlot))

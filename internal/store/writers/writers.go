@@ -15,6 +15,7 @@ package writers
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -54,6 +55,9 @@ type Series struct {
 	horizon int64
 	signs   signs
 }
+
+// SeriesBytes is the memory of a Series with one writer.
+const SeriesBytes = int64(unsafe.Sizeof(Series{}) + unsafe.Sizeof(life{}))
 
 // New returns the state of a series whose newest sample has the given time, or None.
 func New(newest int64) *Series {

@@ -23,7 +23,7 @@ func (h *Host) Capacity() cluster.Capacity { return *h.footprint.Load() }
 
 // measureFootprint renews what Capacity returns.
 func (h *Host) measureFootprint() {
-	c := cluster.Capacity{Shards: map[cluster.ShardID]cluster.Size{}, MaxSeries: h.cfg.MaxSeries}
+	c := cluster.Capacity{Shards: map[cluster.ShardID]cluster.Size{}, MaxSeries: h.series.max.Load(), Memory: h.cfg.Memory}
 	for _, s := range h.slots.all() {
 		size := cluster.Size{Bytes: s.arriving.Load()}
 		if sh := s.held.Load(); sh != nil {

@@ -59,7 +59,12 @@ type Config struct {
 	Control     Control
 	Server      *rpc.Server
 	Pool        *rpc.Pool
-	MaxSeries   int64 // the limit of package quota; 0 for none
+
+	// MaxSeries is the limit of package quota, or 0 for none. With Memory it is that of the empty node, and then follows the series' bytes.
+	MaxSeries int64
+	Memory    int64
+	// Heap goes with Memory. It returns the live heap without summaries and queries, if there has been a collection since the last call.
+	Heap func() (bytes int64, isNew bool)
 
 	// A shard is checkpointed this often, and before its oldest entry is this far from the end of the log (see logLimit).
 	// The defaults are 10 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
@@ -164,8 +169,11 @@ func Start(cfg Config) (*Host, error) {
 	h.ballast.path = cfg.BallastFile
 	h.checkpointLog.Interval = checkpointRetry
 	h.ledger = ledgerFile{path: cfg.LedgerFile, log: cfg.Logger}
-	h.series.max = cfg.MaxSeries
 	h.series.ledger = quota.Restore(cfg.MaxSeries, h.ledger.load())
+	h.series.setRoom(quota.FixedRoom(cfg.MaxSeries))
+	if cfg.Memory > 0 {
+		h.series.meter = &memoryMeter{heap: cfg.Heap, slots: &h.slots, memory: quota.Memory{Total: cfg.Memory}}
+	}
 	if cfg.MaxSeries > 0 {
 		h.slots.limit = &h.series
 	}
@@ -184,6 +192,7 @@ func Start(cfg Config) (*Host, error) {
 	h.metrics = newMetrics(h)
 	h.series.refused = h.metrics.refusedSeries
 	h.series.review(h.slots.held())
+	h.series.measure(cfg.Store.Stats())
 	h.series.tick()
 	h.measureFootprint()
 

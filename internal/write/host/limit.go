@@ -25,7 +25,9 @@ const (
 
 // seriesLimit keeps new series that do not fit out of the log. Only a primary consults it, so replicas cannot disagree.
 type seriesLimit struct {
-	max int64 // 0 for none
+	max   atomic.Int64 // the ledger's Room.Counted, or 0 for none
+	ample atomic.Int64 // the resident weight up to which entries go to the log undecoded
+	meter *memoryMeter // nil if the limit is fixed
 
 	resident  atomic.Int64 // of the ledger, for readers without mu
 	unchecked atomic.Int64 // the sum of reservation.unchecked
@@ -58,6 +60,14 @@ func (l *seriesLimit) unlock() {
 	l.mu.Unlock()
 }
 
+func (l *seriesLimit) setRoom(room quota.Room) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ledger.SetRoom(room)
+	l.max.Store(room.Counted)
+	l.ample.Store(min(room.Counted, room.Most) / 4 * 3)
+}
+
 // release may be called again for the same reservation, or with nil.
 func (l *seriesLimit) release(r *reservation) {
 	if r == nil || r.isReleased.Load() {
@@ -78,13 +88,14 @@ func (l *seriesLimit) releaseLocked(r *reservation, now time.Time) {
 // tick publishes the count, and sets the pace at which ended series retire.
 func (l *seriesLimit) tick() {
 	l.mu.Lock()
-	total := l.ledger.Total()
+	total, room := l.ledger.Total(), l.ledger.Room()
 	l.mu.Unlock()
+	full := min(room.Resident, room.Most)
 	l.counted.Store(total.Counted)
 	switch ended := total.Resident - total.Counted; {
-	case total.Resident <= l.max+l.max/4 || ended <= l.max/4:
+	case total.Resident <= full/8*5 || ended <= full/8:
 		l.cullEvery.Store(0)
-	case total.Resident <= 2*l.max-l.max/4:
+	case total.Resident <= full/8*7:
 		l.cullEvery.Store(int64(store.EndedEvery))
 	default: // Prometheus can drop what it has queued if it is made to wait for a minute.
 		l.cullEvery.Store(int64(store.PackedEvery))
@@ -122,9 +133,10 @@ func (l *seriesLimit) hear(message []byte) error {
 
 // vet returns a checked entry as it may be logged, and if anything was cut from it, how. The caller must release the reservation.
 func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline) ([]byte, *batch.Cut, *reservation) {
-	if l.max == 0 || outline.Defines == 0 {
+	if outline.Defines == 0 || l.max.Load() == 0 {
 		return entry, nil, nil
 	}
+	l.measureIfGrown()
 	if r := l.reserveUnchecked(int64(outline.Defines + outline.LabelBytes/store.WeightBytes)); r != nil {
 		return entry, nil, r
 	}
@@ -163,10 +175,10 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline) 
 
 // reserveUnchecked returns nil unless there is ample room for the most that an entry can add.
 func (l *seriesLimit) reserveUnchecked(most int64) *reservation {
-	if l.resident.Load() > l.max-l.max/4 {
+	if l.resident.Load() > l.ample.Load() {
 		return nil
 	}
-	if l.unchecked.Add(most) > l.max/uncheckedPart {
+	if l.unchecked.Add(most) > l.max.Load()/uncheckedPart {
 		l.unchecked.Add(-most)
 		return nil
 	}
@@ -216,5 +228,5 @@ func (l *seriesLimit) trouble() string {
 	if r == nil || time.Since(r.at) > refusalShown {
 		return ""
 	}
-	return fmt.Sprintf("it is at its limit of %d series, and refuses new ones of metric %.200q from job %.200q", l.max, r.metric, r.job)
+	return fmt.Sprintf("it is at its limit of %d series, and refuses new ones of metric %.200q from job %.200q", l.max.Load(), r.metric, r.job)
 }

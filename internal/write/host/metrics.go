@@ -39,8 +39,10 @@ func newMetrics(h *Host) *metrics {
 	census("waiting_bytes", "Bytes of writes that are not yet committed or refused.", nil, func(c replica.ShardCounts) int { return c.WaitingBytes })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_wal_bytes", Help: "Size of the write-ahead log."},
 		func() float64 { return float64(h.log.Size()) })
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_series_limit", Help: "Series that this node has room for."},
-		func() float64 { return float64(h.cfg.MaxSeries) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_series_limit", Help: "Series that this node has room for, if they take as much memory as its present ones."},
+		func() float64 { return float64(h.series.max.Load()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_series_memory_bytes", Help: "Memory of the series, their recent samples and their indexes."},
+		func() float64 { return float64(h.HeldMemory()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_series_counted", Help: "Series that count against the limit."},
 		func() float64 { return float64(h.series.counted.Load()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_copy_limit_bytes_per_second", Help: "The rate that live writes leave to copies of shards."},

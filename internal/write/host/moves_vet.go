@@ -46,8 +46,9 @@ func hasRemains(sh *store.Shard, metric string) bool {
 // fitsLoad reports whether a Load leaves a tenth of the limit to the series that senders add.
 func (l *seriesLimit) fitsLoad(sh *store.Shard, samples []byte) bool {
 	const leastDefine = 16 // bytes
-	room := l.max - l.max/10 - l.counted.Load()
-	if l.max == 0 || int64(len(samples)/leastDefine) <= room/16 { // Many Loads can come between two ticks.
+	limit := l.max.Load()
+	room := limit - limit/10 - l.counted.Load()
+	if limit == 0 || int64(len(samples)/leastDefine) <= room/16 { // Many Loads can come between two ticks.
 		return true
 	}
 	added := sh.NewInLoad(samples)

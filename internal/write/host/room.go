@@ -119,6 +119,7 @@ func hasSamples(entry []byte) bool {
 // followRoom sets the log's limit for the live series, the memory and the disk, and tells the peers if the disk is short of room.
 func (h *Host) followRoom() {
 	size, usage := h.log.Size(), h.cfg.Store.Stats()
+	h.followMemory(usage)
 	most := min(h.cfg.MaxLogBytes, logBytesFor(h.cfg.MaxUnflushedBytes, size, usage.Unflushed))
 	if disk, err := h.cfg.Space(h.cfg.Dir); err != nil {
 		h.noteDiskFailure(err, time.Second)

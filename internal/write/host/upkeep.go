@@ -92,20 +92,30 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 	return sh.Deleting() || sh.AwaitsPurge() || sh.AwaitsOffload()
 }
 
-// scattered returns the shards that should checkpoint because late samples take too much memory. One for each series
-// takes far more of it than of the log.
+// scattered returns the shards that should checkpoint to free memory. A late sample for each series takes far more of that than
+// of the log, and so does an entry that retires series. A node that is near its ceiling frees its other samples too.
 func (h *Host) scattered() map[*slot]bool {
 	sizes, total := map[*slot]int64{}, int64(0)
+	allowed, isTight := h.cfg.MaxUnflushedBytes/2, h.series.isTight()
+	if isTight {
+		allowed /= 4
+	}
 	for _, s := range h.slots.all() {
 		if sh := s.held.Load(); sh != nil {
-			if n := sh.Usage().Scattered; n > 0 {
-				sizes[s], total = n, total+n
+			usage := sh.Usage()
+			n := usage.Scattered + usage.Retired
+			if isTight {
+				n += usage.Unflushed
+			}
+			if n > 0 {
+				sizes[s] = n
+				total += n
 			}
 		}
 	}
 	due := map[*slot]bool{}
 	for s, n := range sizes {
-		due[s] = total > h.cfg.MaxUnflushedBytes/2 && n >= total/int64(2*len(sizes))
+		due[s] = total > allowed && n >= total/int64(2*len(sizes))
 	}
 	return due
 }

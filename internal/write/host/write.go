@@ -180,7 +180,7 @@ func (h *Host) reply(writes []pending) batch.Reply {
 			}
 			reply[i].Position, reply[i].Result = w.pos, w.result
 			if w.cut != nil {
-				reply[i].Result = w.cut.Restore(w.result, h.cfg.MaxSeries)
+				reply[i].Result = w.cut.Restore(w.result, h.series.max.Load())
 			}
 		case batch.Refused:
 			h.metrics.refused.Inc()

@@ -40,7 +40,7 @@ func (t *timeline) add(at, weight int64) {
 	t.enoughAt = 0
 }
 
-// reaches returns the first time by which the sum is at least enough, which must be the same at each call.
+// reaches returns the first time by which the sum is at least enough, which must be about the same at each call.
 func (t *timeline) reaches(enough int64) int64 {
 	if t.enoughAt != 0 {
 		return t.enoughAt

@@ -6,7 +6,7 @@
 // part. So whatever keeps growing is soon refused, and the rest is not.
 //
 // Series that have ended do not count. They take memory until they retire, so the same rule holds once more for all series, at
-// twice the limit.
+// a higher limit. Above that is a ceiling, which nothing passes. All three follow the node's memory: see Room.
 //
 // The shards tell a Ledger of each change to their counts. No call looks at more groups than it is given, so whatever depends
 // on time or on the node's total is brought up to date when a group is next used. journal/series-counts.md has the reasons.
@@ -14,6 +14,7 @@ package quota
 
 import (
 	"time"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
@@ -43,7 +44,9 @@ const (
 
 // Ledger follows a node's counts. It is not safe for concurrent use.
 type Ledger struct {
-	limit    int64
+	room     Room
+	limit    int64       // room.Counted
+	first    int64       // the limit of the empty node, which stands for its memory in what is saved
 	total    store.Count // with the series that are admitted and not yet applied
 	groups   map[store.Group]*group
 	tenanted int // how many groups are not the default tenant's
@@ -63,13 +66,44 @@ type group struct {
 
 // New returns the Ledger of an empty node. The limit is a store.Weight.
 func New(limit int64) *Ledger {
-	return &Ledger{limit: limit, groups: map[store.Group]*group{}, refusals: map[key]refusal{}, backlogs: [2]backlog{{}, {}}}
+	return &Ledger{
+		room: FixedRoom(limit), limit: limit, first: limit,
+		groups: map[store.Group]*group{}, refusals: map[key]refusal{}, backlogs: [2]backlog{{}, {}},
+	}
+}
+
+// Room returns the present limits.
+func (l *Ledger) Room() Room { return l.room }
+
+// SetRoom changes the limits.
+func (l *Ledger) SetRoom(room Room) {
+	l.room = room
+	l.limit = room.Counted
+	for m := range measures {
+		l.followTotal(m)
+	}
+}
+
+// followTotal opens or closes a reserve.
+func (l *Ledger) followTotal(measure int) {
+	isComfortable := measured(l.total, measure) <= l.limitOf(measure)-l.limit/groupPart
+	l.reserves[measure].setOpen(!isComfortable, l.limit/familyPart)
+}
+
+// Bytes returns about how much memory the Ledger takes. A runaway can give each series a group of its own.
+func (l *Ledger) Bytes() int64 {
+	return int64(len(l.groups)) * (int64(unsafe.Sizeof(group{})) + store.MapBytes[store.Group, *group]())
 }
 
 // Total returns the weight of the node's series, and of those that are admitted and not yet applied.
 func (l *Ledger) Total() store.Count { return l.total }
 
-func (l *Ledger) limitOf(measure int) int64 { return l.limit << measure }
+func (l *Ledger) limitOf(measure int) int64 {
+	if measure == counted {
+		return l.room.Counted
+	}
+	return l.room.Resident
+}
 
 func (l *Ledger) hasRoom(measure int) bool {
 	return measured(l.total, measure) < l.limitOf(measure)-l.limit/fullPart
@@ -126,7 +160,7 @@ func (l *Ledger) add(g *group, c store.Change, isInherited bool, now time.Time) 
 	}
 	for m := range measures {
 		r, claim := &l.reserves[m], &g.claims[m]
-		r.setOpen(measured(l.total, m) > l.limitOf(m)-l.limit/groupPart)
+		l.followTotal(m)
 		claim.period = r.period // If this change has opened the reserve, it is the first to take from it.
 		if isInherited {
 			claim.base = max(claim.base+measured(c.Count, m), 0)
@@ -193,7 +227,7 @@ func (l *Ledger) Release(reserved Reservation, now time.Time) {
 
 // judgeHistory is for a series that ended long ago. It gets none of the reserve, and leaves room for rollouts.
 func (l *Ledger) judgeHistory(ask Ask) batch.Cause {
-	if l.total.Resident+ask.Weight > l.limit+l.limit/2 {
+	if l.total.Resident+ask.Weight > min(l.room.Resident/4*3, l.room.Most) {
 		return batch.Crowded
 	}
 	return 0
@@ -212,7 +246,26 @@ func (l *Ledger) judge(ask Ask, g *group, now time.Time) (cause batch.Cause) {
 			return batch.SeriesLimit
 		}
 	}
-	return cause
+	if cause != 0 {
+		return cause
+	}
+	return l.judgeCeiling(ask, g, now)
+}
+
+// judgeCeiling is for a series that the limits allow. The last of the memory is kept for small groups, such as a new rule's result.
+func (l *Ledger) judgeCeiling(ask Ask, g *group, now time.Time) batch.Cause {
+	most := l.room.Most
+	if g.Resident > l.limit/notedPart {
+		most -= l.limit / familyPart
+	}
+	switch {
+	case l.total.Resident+ask.Weight <= most:
+		return 0
+	case l.total.Counted <= l.limit+l.limit/reservePart: // The rest is ended series and samples, which will leave.
+		return batch.Crowded
+	}
+	l.noteRefusal(counted, ask, g, now)
+	return batch.SeriesLimit
 }
 
 // allowance is the size that a group may have without the reserve.

@@ -95,7 +95,7 @@ func (l *Ledger) Save(now time.Time) []byte {
 	if len(keys) == 0 {
 		return nil
 	}
-	dst := append(binary.AppendVarint(nil, l.limit), make([]byte, 1+formerLists)...)
+	dst := append(binary.AppendVarint(nil, l.first), make([]byte, 1+formerLists)...)
 	dst = binary.AppendUvarint(dst, uint64(len(keys)))
 	for _, k := range keys {
 		dst = binary.AppendVarint(k.append(dst), l.refusals[k].anywhere.Truncate(refusalGrain).Unix())

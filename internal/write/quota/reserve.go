@@ -22,8 +22,9 @@ type reserve struct {
 	period       uint32
 	hasInherited bool // shards have come or gone in this period, so its shares lack what their series had taken
 	families     map[key]share
-	// Both sum share.born. Other primaries can let a runaway past its part, so no job or metric counts for more than that.
+	// Both sum share.born. Other primaries can let a runaway past its part, so no job or metric counts for more than familyCap.
 	bornByJob, bornByMetric int64
+	familyCap               int64 // a family's part when the period began. The sums would drift if it followed the limit
 }
 
 // share is what a group or a family has of the reserve.
@@ -39,10 +40,10 @@ type claim struct {
 	share
 }
 
-func (r *reserve) setOpen(isOpen bool) {
+func (r *reserve) setOpen(isOpen bool, familyCap int64) {
 	switch {
 	case isOpen && !r.isOpen:
-		*r = reserve{isOpen: true, period: r.period + 1, families: map[key]share{}}
+		*r = reserve{isOpen: true, period: r.period + 1, familyCap: familyCap, families: map[key]share{}}
 	case !isOpen && r.isOpen:
 		*r = reserve{period: r.period}
 	}
@@ -78,7 +79,7 @@ func (l *Ledger) charge(measure int, id store.Group, g *group, isBorn bool) {
 		if is == (share{}) {
 			delete(r.families, k)
 		}
-		return min(is.born, l.limit/familyPart) - min(was.born, l.limit/familyPart)
+		return min(is.born, r.familyCap) - min(was.born, r.familyCap)
 	}
 	r.bornByJob += bornMore(jobOf(id))
 	r.bornByMetric += bornMore(metricOf(id))

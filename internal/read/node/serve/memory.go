@@ -24,8 +24,10 @@ var errTooLarge = errors.New("select fewer series, or use a shorter range or a l
 // together hold at most the limit, a quarter for small and summary reads, an eighth for tenants that hold little, a half for
 // that place and a quarter for replies.
 type memory struct {
-	limit  int64 // one query may have half
+	limit  int64        // one query may have half
+	shared func() int64 // in the place of limit if the node's series leave less
 	used   atomic.Int64
+	peak   atomic.Int64 // of used: see TakePeakMemory
 	place  *sched.Cores
 	unsent *semaphore.Weighted // bytes of large replies that gateways have yet to fetch
 
@@ -41,8 +43,13 @@ type holding struct {
 }
 
 func newMemory(limit int64) *memory {
-	return &memory{limit: limit, place: sched.New(1), unsent: semaphore.NewWeighted(limit / 4), holdings: map[tenant.Scope]*holding{}}
+	m := &memory{limit: limit, place: sched.New(1), unsent: semaphore.NewWeighted(limit / 4), holdings: map[tenant.Scope]*holding{}}
+	m.shared = func() int64 { return m.limit }
+	return m
 }
+
+// TakePeakMemory returns about the most that reads have held since the last call.
+func (s *Service) TakePeakMemory() int64 { return s.memory.peak.Swap(s.memory.used.Load()) }
 
 // allowance is what one query holds. Its workers share it.
 type allowance struct {
@@ -67,12 +74,15 @@ func (a *allowance) open(owner tenant.Scope) {
 
 // grow records n more bytes, and fails if that passes a limit.
 func (a *allowance) grow(n int64) error {
-	limit := a.memory.limit
+	limit := a.memory.shared()
 	own := a.used.Add(n)
 	all := a.memory.used.Add(n)
 	tenants := a.tenant.used.Add(n)
-	if own > limit/2 {
-		return fault.Limit("the query needs more than %d MiB on one node; %w", limit>>21, errTooLarge)
+	if most := min(a.memory.limit/2, limit); own > most {
+		return fault.Limit("the query needs more than %d MiB on one node; %w", most>>20, errTooLarge)
+	}
+	if all > a.memory.peak.Load() {
+		a.memory.peak.Store(all)
 	}
 	if free := limit + limit*3/8 - all; tenants <= free { // It holds no more than it leaves.
 		return nil

@@ -80,6 +80,8 @@ type Config struct {
 	Map func() *cluster.Map
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
 	Memory int64
+	// Shared, if set, returns how much of Memory the queries may hold side by side at present. It must be quick.
+	Shared func() int64
 	Cores  *sched.Cores // by default the process'
 	// OnRead, if set, is told what each shard's part of a read has cost. The metric is empty unless the read is a leaf of one.
 	OnRead func(shard cluster.ShardID, metric string, worked time.Duration)
@@ -123,6 +125,9 @@ func New(cfg Config) *Service {
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
 	s := &Service{cfg: cfg, memory: newMemory(cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
+	if cfg.Shared != nil {
+		s.memory.shared = cfg.Shared
+	}
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }

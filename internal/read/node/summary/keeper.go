@@ -43,7 +43,7 @@ type Config struct {
 	Shards  Shards
 	Budget  int64            // bytes for all summaries; 0 is no limit
 	Upkeep  time.Duration    // the time in each minute that upkeep may take, on all cores together; 0 is no limit
-	Spare   func() int64     // further bytes that they may use for now; asked at each tick, and may be nil
+	Spare   func() int64     // further bytes that they may use for now, or fewer if negative; asked at each tick, and may be nil
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
 	// SpillFile is a file for old stored steps, of up to SpillBytes. With none, all stay in memory, and none outlast the keeper.

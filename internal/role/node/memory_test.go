@@ -1,0 +1,26 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSummariesBorrowOnlyWhatSeriesLeave(t *testing.T) {
+	const memory = 3_200_000_000
+	for heldPercent, want := range map[int64]int64{0: memory * 2 / 5, 25: memory * 2 / 5, 40: memory / 4, 75: memory / 32} {
+		require.Equal(t, want, summaryBudget(memory, memory/100*heldPercent), "%d%% held", heldPercent)
+	}
+}
+
+func TestSeriesSummariesAndQueriesFitTogether(t *testing.T) {
+	const memory = 3_200_000_000
+	require.EqualValues(t, memory/4, queryBudget(memory, memory/20, memory/5))
+	for held := int64(0); held <= memory/4*3; held += memory / 100 {
+		summaries := summaryBudget(memory, held)
+		// As in package serve: those side by side, one that has its turn, and the replies.
+		shared := queryBudget(memory, held, summaries)
+		queries := shared*11/8 + min(shared, memory/8) + memory/16
+		require.LessOrEqual(t, held+summaries+queries, int64(memory), "%d bytes held", held)
+	}
+}

@@ -1,0 +1,53 @@
+package store
+
+import "unsafe"
+
+// SeriesMemory is the size of a shard's series in memory. Samples, indexes and retired series are no part of it.
+type SeriesMemory struct {
+	Weight int64 // as in Count.Resident
+	Bytes  int64
+}
+
+// SeriesMemory is as of the last entry that changed the counts, or the last Review. It takes no lock.
+func (sh *Shard) SeriesMemory() SeriesMemory {
+	return SeriesMemory{Weight: sh.counts.resident.Load(), Bytes: sh.counts.bytes.Load()}
+}
+
+// MapBytes is about what a map takes for each entry. Its tables are between 7/16 and 7/8 full.
+func MapBytes[K comparable, V any]() int64 {
+	var slot struct {
+		key   K
+		value V
+	}
+	return int64(unsafe.Sizeof(slot)+1) * 3 / 2
+}
+
+func arrayBytes[T any](list []T) int64 {
+	var element T
+	return int64(cap(list)) * int64(unsafe.Sizeof(element))
+}
+
+// seriesBytes sums what grows with the shard's series, without visiting any. The caller holds mu.
+func (sh *Shard) seriesBytes() int64 {
+	l := &sh.live
+	bytes := arrayBytes(l.places) + arrayBytes(l.series) + arrayBytes(l.identities) + arrayBytes(l.tallies) + arrayBytes(l.byKey)
+	bytes += l.pool.Bytes() + sh.arena.StripBytes(len(l.series))
+	bytes += int64(len(l.series)) * int64(unsafe.Sizeof(uint32(0))) // metric.Slots
+
+	perMetric := int64(unsafe.Sizeof(metric{})) + MapBytes[string, uint32]() + l.writes.MetricBytes()
+	bytes += int64(len(l.metrics)) * perMetric
+	bytes += int64(len(sh.counts.groups)) * MapBytes[Group, Count]()
+
+	bytes += sh.replicas.Bytes(l.streams)
+	return bytes + sh.writers.Bytes()
+}
+
+// retiredBytes is about what the series in limbo take, if their labels are as long as the live ones'. The caller holds mu.
+func (sh *Shard) retiredBytes() int64 {
+	var retirees int64
+	for _, peers := range sh.limbo {
+		retirees += int64(len(peers))
+	}
+	labelBytes := WeightBytes * (sh.live.weight + 1) / int64(len(sh.live.series)+1)
+	return retirees * (int64(unsafe.Sizeof(retiree{})) + MapBytes[[2]uint64, *retiree]() + labelBytes)
+}

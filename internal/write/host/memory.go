@@ -1,0 +1,99 @@
+package host
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/quota"
+)
+
+const (
+	// The series are measured again once they have grown by this part of the limit. A second of series with long labels could fill a small node.
+	measurePart = 256
+	// The published limit moves in steps of this part, so that the controller need not hear of each new series.
+	limitStep = 128
+	// A node that is tight collects this often, or it would not learn for minutes that memory has been freed.
+	tightCollectEvery = 5 * time.Second
+)
+
+// memoryMeter keeps the series limit in step with the node's memory. Measuring takes no shard's lock, and visits no series.
+type memoryMeter struct {
+	heap   func() (bytes int64, isNew bool) // see Config.Heap
+	slots  *slots
+	dueAt  atomic.Int64 // the resident weight at which to measure again
+	held   atomic.Int64 // see quota.Memory.Held
+	tight  atomic.Bool
+	mu     sync.Mutex // taken before seriesLimit.mu
+	memory quota.Memory
+}
+
+// measureIfGrown is for a write with new series. It does not wait for another write's measuring.
+func (l *seriesLimit) measureIfGrown() {
+	m := l.meter
+	if m == nil || l.resident.Load() < m.dueAt.Load() || !m.mu.TryLock() {
+		return
+	}
+	defer m.mu.Unlock()
+	l.measureLocked()
+}
+
+// measure takes the usage of all shards.
+func (l *seriesLimit) measure(usage store.Usage) {
+	m := l.meter
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.memory.Flushable = usage.Unflushed + usage.Scattered + usage.Retired
+	l.measureLocked()
+}
+
+// measureLocked needs the meter's mu.
+func (l *seriesLimit) measureLocked() {
+	m := l.meter
+	var series store.SeriesMemory
+	for _, s := range m.slots.all() {
+		if sh := s.held.Load(); sh != nil {
+			one := sh.SeriesMemory()
+			series.Weight += one.Weight
+			series.Bytes += one.Bytes
+		}
+	}
+	l.mu.Lock()
+	series.Bytes += l.ledger.Bytes()
+	l.mu.Unlock()
+	m.memory.Series = series
+	if heap, isNew := m.heap(); isNew {
+		m.memory.Collected(heap)
+	}
+
+	room := m.memory.Room()
+	if was := l.max.Load(); max(room.Counted-was, was-room.Counted) < was/limitStep {
+		room.Counted = was
+	}
+	l.setRoom(room)
+	m.held.Store(m.memory.Held())
+	m.tight.Store(m.memory.IsTight())
+	m.dueAt.Store(l.resident.Load() + room.Counted/measurePart)
+}
+
+func (l *seriesLimit) isTight() bool { return l.meter != nil && l.meter.tight.Load() }
+
+// HeldMemory returns the bytes that the shards and their writes take.
+func (h *Host) HeldMemory() int64 {
+	if h.series.meter == nil {
+		return 0
+	}
+	return h.series.meter.held.Load()
+}
+
+// followMemory belongs to the upkeep loop.
+func (h *Host) followMemory(usage store.Usage) {
+	h.series.measure(usage)
+	if h.series.isTight() {
+		h.unmapFiles(tightCollectEvery)
+	}
+}

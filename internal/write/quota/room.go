@@ -1,0 +1,73 @@
+package quota
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+)
+
+// Room is a node's limits, each a store.Weight. journal/limit-in-bytes.md has the reasons.
+type Room struct {
+	Counted  int64 // the series limit
+	Resident int64 // the same with ended series included
+	Most     int64 // the ceiling, which neither rollouts nor the reserve may pass
+}
+
+// FixedRoom is the Room of a node whose memory is not measured.
+func FixedRoom(limit int64) Room { return Room{Counted: limit, Resident: 2 * limit, Most: 4 * limit} }
+
+// Shares of a node's memory, in percent.
+const (
+	countedPercent  = 33
+	residentPercent = 60
+	// The collector works hard from 90%. The gap is for the least that queries and summaries get, and for garbage.
+	mostPercent = 75
+	// Above tightPercent, a node frees what it can.
+	tightPercent = 68
+)
+
+// runtimeBytes of the heap are not held against series. An idle node has about half of that, so one of 32 MiB would have no room.
+const runtimeBytes = 32 << 20
+
+// Memory turns a node's measured memory into Room. The zero value with Total set is that of an empty node.
+type Memory struct {
+	Total int64 // --memory
+
+	Series    store.SeriesMemory
+	Flushable int64 // samples and retired series, which a checkpoint frees
+
+	// others has the rest of the heap, such as indexes and buffers, at the last collections. The newest is first.
+	others [3]int64
+}
+
+// Collected takes the heap that a collection has found live, less what summaries and queries had.
+func (m *Memory) Collected(heap int64) {
+	copy(m.others[1:], m.others[:])
+	m.others[0] = max(heap-m.Series.Bytes-m.Flushable-runtimeBytes, 0)
+}
+
+// Held returns the bytes that summaries and queries cannot have.
+func (m *Memory) Held() int64 { return m.Series.Bytes + m.Flushable + m.others[0] }
+
+// IsTight reports whether the node is close to its ceiling.
+func (m *Memory) IsTight() bool { return m.Held() > m.share(tightPercent) }
+
+func (m *Memory) share(percent int64) int64 { return m.Total / 100 * percent }
+
+// Room returns how many series like the node's present ones fit.
+func (m *Memory) Room() Room {
+	// A few series say little about the next. So the mean includes as many made-up ones as would fill 1/64 of an empty node.
+	assumed := float64(m.Total) / cluster.MemoryPerSeries / 64
+	assumedBytes := float64(m.share(countedPercent)) / 64
+	perSeries := (float64(m.Series.Bytes) + assumedBytes) / (float64(m.Series.Weight) + assumed)
+	fit := func(bytes int64) int64 { return max(m.Series.Weight+int64(float64(bytes-m.Series.Bytes)/perSeries), 1) }
+
+	// A series that is refused at a limit is lost, so one collection in the middle of a large merge must not lower those.
+	resident := m.share(residentPercent) - slices.Min(m.others[:])
+	return Room{
+		Counted:  fit(min(m.share(countedPercent), resident/4*3)),
+		Resident: fit(resident),
+		Most:     fit(m.share(mostPercent) - m.others[0] - m.Flushable),
+	}
+}
