@@ -29,7 +29,7 @@ func TestANoisySenderAtTheSeriesLimitHarmsNoOneElse(t *testing.T) {
 		for ; from < to; from += 5000 {
 			var series []promql.Series
 			for i := from; i < min(from+5000, to); i++ {
-				series = append(series, rig.Series(fmt.Sprintf(`%s_total{job=%q,id="%d"}`, job, job, i), now, now, 1, func(int) float64 { return v }))
+				series = append(series, rig.Series(fmt.Sprintf(`%s_total{job=%q,id="%064d"}`, job, job, i), now, now, 1, func(int) float64 { return v }))
 			}
 			if reply := c.TryWrite(series...); reply.Code != http.StatusNoContent {
 				require.Equal(t, http.StatusBadRequest, reply.Code, "%s", reply.Body)

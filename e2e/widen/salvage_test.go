@@ -84,11 +84,11 @@ func TestASalvageThatCannotGoOnWaitsForTheOperator(t *testing.T) {
 	for _, givesUp := range []bool{false, true} {
 		t.Run(fmt.Sprint("gives up: ", givesUp), func(t *testing.T) {
 			rig.Parallel(t)
-			const series = 21_000
+			const series = 21_000 // Their long labels alone take a third of 32 MiB.
 			c, end := rig.Start(t, rig.Options{Shards: 8, Spread: 2}), rig.Now(1)
 			var old []promql.Series
 			for i := range series {
-				old = append(old, rig.Series(fmt.Sprintf(`%s{job="old",instance="i%d"}`, moving, i), end, end, 1, func(int) float64 { return 1 }))
+				old = append(old, rig.Series(fmt.Sprintf(`%s{job="old",instance="i%0500d"}`, moving, i), end, end, 1, func(int) float64 { return 1 }))
 			}
 			rig.NewClient(t, c.URL).Write(old...)
 			putBack := copyNodes(c)
