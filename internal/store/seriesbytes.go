@@ -30,8 +30,8 @@ func arrayBytes[T any](list []T) int64 {
 // seriesBytes sums what grows with the shard's series, without visiting any. The caller holds mu.
 func (sh *Shard) seriesBytes() int64 {
 	l := &sh.live
-	bytes := arrayBytes(l.places) + arrayBytes(l.series) + arrayBytes(l.identities) + arrayBytes(l.tallies) + arrayBytes(l.byKey)
-	bytes += l.pool.Bytes() + sh.arena.StripBytes(len(l.series))
+	bytes := arrayBytes(l.places) + arrayBytes(l.series) + arrayBytes(l.identities) + arrayBytes(l.tallies)
+	bytes += arrayBytes(l.cohorts) + arrayBytes(l.byKey.cells) + int64(l.pool.Bytes()) + sh.arena.StripBytes(len(l.series))
 	bytes += int64(len(l.series)) * int64(unsafe.Sizeof(uint32(0))) // metric.Slots
 
 	perMetric := int64(unsafe.Sizeof(metric{})) + MapBytes[string, uint32]() + l.writes.MetricBytes()
