@@ -25,4 +25,3 @@ Four leads about rules have been followed:
 | False pages from another group's recorded series. | [Real, and fixed](bugs/alert-sees-ahead-of-its-source.md). |
 | False pages when a collector's gateway is killed twice. | [One cause is fixed](bugs/second-kill-is-no-silence.md). The suspected one did not show. |
 | Pages and samples were lost while 0.4.0 and 0.5.0 were mixed. | That pair was not tried. With 0.5.0 and its successor, [pages were lost, by two faults that both had](bugs/turn-passes-unsent.md). |
-| A move that begins just after an emptied node has caught up can be cancelled. The metric keeps its samples, and `widen` exits with 3. | `TestAllThatWasReportedAsSavedSurvivesTheCluster` failed so in one of three runs of `.ci/run`, and passed in seven other runs. A shard was changing its primary at about that time, so a freeze may have timed out. The kept logs do not say, and 0.5.0 was not tried. The test is unchanged. |

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
@@ -67,8 +68,8 @@ func (cmd widenCmd) begin(c console) (move controlapi.MetricMove, err error) {
 	before := generationOf(st, cmd.Metric)
 	for deadline := time.Now().Add(turnTimeout); ; {
 		// A try that seemed to fail may have begun the move, and another would widen the metric twice.
-		if i := indexOfMove(st, cmd.Metric); i >= 0 && !cmd.Cancel && st.Moves[i].Generation > before {
-			return st.Moves[i], nil
+		if reported, ok := reportedMove(st, cmd.Metric); ok && !cmd.Cancel && reported.Generation > before {
+			return reported, nil
 		}
 		if now := generationOf(st, cmd.Metric); now > before && !cmd.Cancel {
 			return controlapi.MetricMove{Metric: cmd.Metric, Generation: now}, nil
@@ -93,7 +94,7 @@ func (cmd widenCmd) await(c console, move controlapi.MetricMove) (controlapi.Wid
 		}
 		i := indexOfMove(st, move.Metric)
 		underWay := i >= 0 && st.Moves[i].Generation == move.Generation
-		if underWay && st.Moves[i].Waiting != "" && st.Moves[i].Waiting != move.Waiting {
+		if underWay && st.Moves[i].Phase != "" && describeMove(st.Moves[i]) != describeMove(move) {
 			move = st.Moves[i]
 			fmt.Fprintln(c.err, printable(describeMove(move)))
 		}
@@ -104,7 +105,7 @@ func (cmd widenCmd) await(c console, move controlapi.MetricMove) (controlapi.Wid
 			seen = time.Now()
 		case time.Since(seen) > cancelledAfter:
 			return controlapi.WidenedMetric{}, fault.Refused("the move was cancelled, and %s stays where it was with all its samples. "+
-				"A deletion cancels a move, and so can a node's failure, a slow or full disk, or a copy that keeps failing. The nodes log the cause; give the command again", move.Metric)
+				"A deletion cancels a move, and so does a new shard whose node is short of disk or near its series limit. The nodes log the cause; give the command again", move.Metric)
 		}
 	}
 	return controlapi.WidenedMetric{}, errors.New("the move goes on; `tidemark status` shows it, and --cancel calls it off")
@@ -112,6 +113,15 @@ func (cmd widenCmd) await(c console, move controlapi.MetricMove) (controlapi.Wid
 
 func indexOfMove(st controlapi.ClusterStatus, metric string) int {
 	return slices.IndexFunc(st.Moves, func(m controlapi.MetricMove) bool { return m.Metric == metric })
+}
+
+// reportedMove leaves out a move that the controller has only tried to begin.
+func reportedMove(st controlapi.ClusterStatus, metric string) (controlapi.MetricMove, bool) {
+	i := indexOfMove(st, metric)
+	if i < 0 || st.Moves[i].Plan == (cluster.Position{}) {
+		return controlapi.MetricMove{}, false
+	}
+	return st.Moves[i], true
 }
 
 func indexOfWidened(st controlapi.ClusterStatus, metric string) int {
@@ -127,6 +137,12 @@ func generationOf(st controlapi.ClusterStatus, metric string) uint64 {
 
 func describeMove(move controlapi.MetricMove) string {
 	text := fmt.Sprintf("Widening %s from %d shards to %d.", move.Metric, move.FromShards, move.ToShards)
+	if move.Phase != "" {
+		text += fmt.Sprintf(" It is %s.", move.Phase)
+	}
+	if move.Postponed > 0 {
+		text += fmt.Sprintf(" This is try %d of its switch.", move.Postponed+1)
+	}
 	if move.Waiting != "" {
 		text += fmt.Sprintf(" It is held up: %s.", move.Waiting)
 	}

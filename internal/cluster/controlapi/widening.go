@@ -37,6 +37,9 @@ type MetricMove struct {
 	Coordinator cluster.ShardID `json:"coordinator"`
 	// Plan is the position that names the move. It is zero until a node has reported it.
 	Plan cluster.Position `json:"plan,omitzero"`
+	// Phase says how far it has come, and Postponed how many tries of its switch have taken too long.
+	Phase     string `json:"phase,omitempty"`
+	Postponed int    `json:"postponed,omitempty"`
 	// Waiting says what holds the move up, if anything does.
 	Waiting string `json:"waiting,omitempty"`
 }

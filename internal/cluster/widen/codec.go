@@ -15,11 +15,19 @@ func (c Cursor) append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(c.Epoch))
 	b = binary.AppendVarint(b, c.Before)
 	b = binary.AppendUvarint(b, c.Part)
-	return wire.AppendBool(b, c.Final)
+	if !c.Final {
+		return append(b, 0)
+	}
+	return binary.AppendUvarint(b, 1+uint64(c.Try))
 }
 
 func readCursor(r *wire.Reader) Cursor {
-	return Cursor{Index: r.Uvarint(), Epoch: uint32(r.Uvarint()), Before: r.Varint(), Part: r.Uvarint(), Final: r.Bool()}
+	c := Cursor{Index: r.Uvarint(), Epoch: uint32(r.Uvarint()), Before: r.Varint(), Part: r.Uvarint()}
+	if freezes := cluster.ReadCount(r); freezes > 0 {
+		c.Final = true
+		c.Try = freezes - 1
+	}
+	return c
 }
 
 // ReadGrid decodes what Grid.Append wrote.
@@ -33,6 +41,7 @@ const (
 	moveSources
 	moveTo
 	moveSalvages wire.Field = 70
+	moveRetries  wire.Field = 730
 )
 
 // Append encodes m.
@@ -40,6 +49,7 @@ func (m *Move) Append(b []byte) []byte {
 	b = moveFrom.Append(b, m.From.Append)
 	b = moveSources.Append(b, func(b []byte) []byte { return cluster.AppendShards(b, m.Sources) })
 	b = moveSalvages.AppendBool(b, m.Salvages)
+	b = moveRetries.AppendBool(b, m.Retries)
 	return moveTo.Append(b, m.To.Append)
 }
 
@@ -56,6 +66,8 @@ func ReadMove(r *wire.Reader) *Move {
 			m.To = ReadGrid(r)
 		case moveSalvages:
 			m.Salvages = r.Bool()
+		case moveRetries:
+			m.Retries = r.Bool()
 		default:
 			r.Skip(f)
 		}
@@ -78,6 +90,7 @@ const (
 	entryGrid
 	entryMember
 	entryInLayout wire.Field = 70
+	entryTry      wire.Field = 730
 )
 
 // Append encodes e.
@@ -85,6 +98,7 @@ func (e Entry) Append(b []byte) []byte {
 	b = entryStep.AppendUint(b, uint64(e.Step))
 	b = entryMetric.AppendText(b, e.Metric)
 	b = entryVersion.Append(b, e.Version.Append)
+	b = entryTry.AppendUint(b, uint64(e.Try))
 	if e.Move != nil {
 		b = entryMove.Append(b, e.Move.Append)
 	}
@@ -128,6 +142,8 @@ func ReadEntry(r *wire.Reader) (e Entry) {
 			e.Member = r.Bool()
 		case entryInLayout:
 			e.InLayout = r.Bool()
+		case entryTry:
+			e.Try = cluster.ReadCount(r)
 		default:
 			r.Skip(f)
 		}
@@ -152,12 +168,14 @@ const (
 	resultOK     wire.Field = iota + 1
 	resultCursor            // repeated
 	resultPending
+	resultTry wire.Field = 730
 )
 
 // Append encodes res.
 func (res Result) Append(b []byte) []byte {
 	b = resultOK.AppendBool(b, res.OK)
 	b = resultPending.AppendBool(b, res.Pending)
+	b = resultTry.AppendUint(b, uint64(res.Try))
 	for _, c := range res.Cursors {
 		b = resultCursor.Append(b, c.append)
 	}
@@ -172,6 +190,8 @@ func ReadResult(r *wire.Reader) (res Result) {
 			res.OK = r.Bool()
 		case resultPending:
 			res.Pending = r.Bool()
+		case resultTry:
+			res.Try = cluster.ReadCount(r)
 		case resultCursor:
 			res.Cursors = append(res.Cursors, readCursor(r))
 		default:
@@ -217,7 +237,9 @@ const (
 	metricCursor // repeated
 	metricCoordinated
 	metricDecided
-	metricKeeps wire.Field = 70
+	metricKeeps     wire.Field = 70
+	metricTry       wire.Field = 730
+	metricFrozenTry wire.Field = 731
 )
 
 func (m *metricState) append(b []byte) []byte {
@@ -236,6 +258,8 @@ func (m *metricState) append(b []byte) []byte {
 		b = metricCoordinated.Append(b, m.coordinated.Append)
 	}
 	b = metricDecided.AppendBool(b, m.decided)
+	b = metricTry.AppendUint(b, uint64(m.try))
+	b = metricFrozenTry.AppendUint(b, uint64(m.frozenTry))
 	return metricKeeps.AppendBool(b, m.keeps)
 }
 
@@ -258,6 +282,10 @@ func readMetricState(r *wire.Reader) (m metricState) {
 			m.decided = r.Bool()
 		case metricKeeps:
 			m.keeps = r.Bool()
+		case metricTry:
+			m.try = cluster.ReadCount(r)
+		case metricFrozenTry:
+			m.frozenTry = cluster.ReadCount(r)
 		default:
 			r.Skip(f)
 		}

@@ -13,7 +13,8 @@ type Cursor struct {
 	// Part is random after a Load that brought only some of the next slice, and otherwise 0. So the Load that ends a slice
 	// applies only after all the parts from its own sender.
 	Part  uint64
-	Final bool // the source was frozen at Index, and there is no more
+	Final bool // the source was frozen at Index, and there is no more unless it thaws
+	Try   int  // of that Freeze, if Final
 }
 
 // Whole returns the cursor as it was before any part of the next slice.
@@ -21,6 +22,9 @@ func (c Cursor) Whole() Cursor {
 	c.Part = 0
 	return c
 }
+
+// isFinalFor reports whether the target has all of a source, provided that a try of the switch is not postponed.
+func (c Cursor) isFinalFor(try int) bool { return c.Final && c.Try >= try }
 
 // Covers reports whether the target has a sample of time t that the source stored at an index of its log.
 func (c Cursor) Covers(index uint64, t int64) bool { return index <= c.Index && t < c.Before }
@@ -50,7 +54,9 @@ func (s Snapshot) NextLoad(c Call, before int64) (Entry, bool) {
 	if load.From.Index > 0 && s.Deleted > load.From.Index { // The target may have samples that are now deleted.
 		return Entry{}, false
 	}
-	if s.Index < load.From.Index || load.From.Final { // A deposed primary, or a repeated call, has nothing to add.
+	isFrozen := leadsTo(m.move, load.Version)
+	isComplete := isFrozen && load.From.isFinalFor(m.frozenTry)
+	if s.Index < load.From.Index || isComplete { // A deposed primary, or a repeated call, has nothing to add.
 		load.To = load.From
 		return load, true
 	}
@@ -58,6 +64,9 @@ func (s Snapshot) NextLoad(c Call, before int64) (Entry, bool) {
 	if load.From.Index > 0 {
 		load.To.Before = max(before, load.From.Before)
 	}
-	load.To.Final = load.To.Before == EndOfTime && leadsTo(m.move, load.Version)
+	if isFrozen && load.To.Before == EndOfTime {
+		load.To.Final = true
+		load.To.Try = m.frozenTry
+	}
 	return load, true
 }

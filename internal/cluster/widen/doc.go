@@ -16,6 +16,9 @@
 //	Open              each target      targets      targets
 //	Finish            the coordinator  targets      targets
 //
+// A source that has been frozen for too long sends the coordinator Postpone, which voids that try of the switch unless Decide came
+// first. The sources then get Thaw, and the targets keep their copies and catch up for the next try.
+//
 // After Cancel, each source and target gets Rollback. A shard that has given up a metric logs Shed until none of its series is
 // live, and one that has lost steps to accept-loss takes part in a salvage, which salvage.go describes.
 //
@@ -29,7 +32,7 @@
 //  1. At most one shard takes a series' writes, since targets open only after all sources have released. Once faults end,
 //     exactly one does, without the controller: the coordinator's next primary resumes, and shards that wait ask the coordinator.
 //  2. A shard that answers for a series has all its acknowledged samples, and no deleted ones. A target answers only after a
-//     Load from each frozen source, Loads bring only what has committed, and a deletion behind a Cursor cancels the move.
+//     Load from each source that has stayed frozen, Loads bring only what has committed, and a deletion behind a Cursor cancels the move.
 //  3. An answer counts each series once, since all of its shards answer under one Version of each metric.
 //  4. No redirect or directory has a grid whose shards cannot answer, since only Release and Open publish a grid.
 //  5. Nothing is released without a committed Decide. A replica applies entries before they commit, so Decide itself changes

@@ -8,12 +8,15 @@ import (
 )
 
 const (
-	// FreezeTimeout is how long a source holds up writes before it asks the coordinator to cancel. That throws the
-	// whole copy away, so it is several times what a switch should take.
+	// FreezeTimeout is how long a source holds up writes for the first try of a switch. It is several times what that should take.
 	FreezeTimeout = 3 * time.Second
+	// Each later try may take twice as long, up to mostDoublings times. Otherwise an overload could block the move that would cure it.
+	mostDoublings = 3
 	// InquireEvery is how often a target asks whether its move is still on. A Rollback can be lost, or overtake a Begin.
 	InquireEvery = 10 * time.Second
 )
+
+func freezeTimeoutOf(try int) time.Duration { return FreezeTimeout << min(try, mostDoublings) }
 
 // An Action is what a Call asks of a shard's primary.
 type Action uint8
@@ -35,6 +38,8 @@ type Call struct {
 	Move   *Move
 	Entry  Entry           // not for Warm
 	Target cluster.ShardID // only for Copy
+	// Rests says that a switch has just been postponed, and that writes get time to catch up. So a Warm need not hurry.
+	Rests bool
 
 	run   *run
 	round int
@@ -44,6 +49,15 @@ type Call struct {
 
 // SameRound reports whether two calls are due together, for one move.
 func (c Call) SameRound(o Call) bool { return c.run == o.run && c.round == o.round }
+
+// Phase says in an operator's words how far the move has come, and how often its switch has been postponed.
+// It is empty unless the call's driver coordinates the move.
+func (c Call) Phase() (phase string, postponed int) {
+	if !c.run.coordinates {
+		return "", 0
+	}
+	return c.run.phase.String(), c.run.try
+}
 
 // A Driver does the work of one shard's primary: it takes the moves that the shard coordinates to their end, and asks about
 // those for which the shard has waited too long. It needs nothing but the State, so a successor just makes a new one.
@@ -57,6 +71,7 @@ type Driver struct {
 // wait is since when the shard has taken part in a move without asking about it.
 type wait struct {
 	version Version
+	try     int
 	since   time.Duration
 }
 
@@ -76,8 +91,12 @@ func (d *Driver) Calls(s State, dir cluster.Directory, now time.Duration) (calls
 		d.followSalvage(m, dir)
 	}
 	for _, r := range d.runs {
+		r.now = now
 		if r.phase < deciding && !leadsTo(s.get(r.move.To.Metric).coordinated, r.move.To.Version) {
 			r.enter(cancelling) // A source has given up, so no copy would ever be the last.
+		}
+		if r.coordinates && r.phase < deciding {
+			r.followTry(s.get(r.move.To.Metric).try)
 		}
 		if r.phase == rollingBack && versionOf(dir.GridOf(r.move.To.Metric)) == r.move.To.Version {
 			r.enter(releasing) // It was decided, and some shard has lost a step. A Rollback would drop the only copy.
@@ -98,7 +117,7 @@ func (d *Driver) resume(m metricState) {
 	if m.coordinated == nil || d.running(m.coordinated, true) {
 		return
 	}
-	r := &run{move: m.coordinated, coordinates: true, rollsBack: m.coordinated.participants()}
+	r := &run{move: m.coordinated, coordinates: true, try: m.try, rollsBack: m.coordinated.participants()}
 	r.cursors = make([][]Cursor, len(r.move.To.Shards))
 	if m.decided {
 		r.enter(deciding) // again, since the entry may not have committed
@@ -112,22 +131,25 @@ func (d *Driver) askIfOverdue(m metricState, now time.Duration) {
 	if m.move == nil {
 		return
 	}
-	w := d.waits[m.name]
-	if w.version != m.move.To.Version || d.running(m.move, false) {
-		d.waits[m.name] = wait{m.move.To.Version, now}
+	w, anew := d.waits[m.name], wait{m.move.To.Version, m.frozenTry, now}
+	if w.version != anew.version || w.try != anew.try || d.running(m.move, false) {
+		d.waits[m.name] = anew
 		return
 	}
 	timeout, question, rollsBack := InquireEvery, inquiring, []cluster.ShardID{d.shard}
 	if m.stage == frozen { // The coordinator may have no driver, and its next one would not know of a cancelled move.
-		timeout, question, rollsBack = FreezeTimeout, cancelling, m.move.participants()
+		timeout, question, rollsBack = freezeTimeoutOf(m.frozenTry), cancelling, m.move.participants()
+		if m.move.Retries {
+			question = postponing
+		}
 	}
 	if now-w.since < timeout {
 		return
 	}
-	r := &run{move: m.move, rollsBack: rollsBack}
+	r := &run{move: m.move, rollsBack: rollsBack, try: m.frozenTry}
 	r.enter(question)
 	d.runs = append(d.runs, r)
-	d.waits[m.name] = wait{w.version, now}
+	d.waits[m.name] = anew
 }
 
 func (d *Driver) running(m *Move, coordinates bool) bool {

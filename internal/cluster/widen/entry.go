@@ -35,13 +35,20 @@ const (
 	Gathered Step = 15 // ends a member's wait for the keepers' series
 	Discard  Step = 16 // drops a keeper's old series
 
-	lastStep = Discard
+)
+
+// The steps of a switch that takes too long. Only a Move that Retries has them.
+const (
+	Postpone Step = 17 // in the coordinator's log: voids the tries up to the Entry's, unless Decide came first
+	Thaw     Step = 18 // in a source's log: undoes the Freeze of a try before the Entry's
+
+	lastStep = Thaw
 )
 
 func (s Step) String() string {
 	names := [...]string{
 		"none", "plan", "decide", "cancel", "inquire", "finish", "begin", "load", "freeze", "release", "open", "rollback", "shed", "adopt",
-		"salvage", "gathered", "discard",
+		"salvage", "gathered", "discard", "postpone", "thaw",
 	}
 	if int(s) < len(names) {
 		return names[s]
@@ -55,6 +62,7 @@ type Entry struct {
 	Metric  string
 	Version Version // that the move leads to
 	Move    *Move   // only in Plan, Begin and Freeze
+	Try     int     // of the switch, from 0. Only Freeze, Decide, Postpone and Thaw heed it.
 
 	// These are only in Adopt and Salvage.
 	Grid     *Grid
@@ -82,6 +90,7 @@ type Result struct {
 	OK      bool
 	Pending bool     // the move is on, but the call must be repeated: a target is not yet empty, warm or close behind
 	Cursors []Cursor // after Begin a target's, by source; after Load only the one for its Source
+	Try     int      // from the coordinator: the first try of the switch that is not void
 }
 
 // An Effect is what the store must do, atomically with the change of State.

@@ -34,6 +34,8 @@ type Move struct {
 	To      *Grid
 	// Salvages says that To has been decided, and that the Sources are keepers. No log has such a Move.
 	Salvages bool
+	// Retries lets a switch that takes too long be postponed, and not cancelled. It needs level.Grown.
+	Retries bool
 }
 
 // Coordinator returns the shard whose log decides the move.

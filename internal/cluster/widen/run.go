@@ -2,6 +2,7 @@ package widen
 
 import (
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 )
@@ -25,6 +26,8 @@ const (
 	cancelling
 	inquiring
 	rollingBack
+	postponing
+	thawing
 
 	// These are of a salvage.
 	findingKeepers
@@ -33,6 +36,22 @@ const (
 	awaitingMembers
 	discarding
 )
+
+func (p phase) String() string {
+	switch p {
+	case beginning:
+		return "reserving its new shards"
+	case copyingHistory:
+		return "copying history"
+	case warming:
+		return "checking the copy and warming summaries"
+	case catchingUp:
+		return "catching up"
+	case cancelling, rollingBack:
+		return "being cancelled"
+	}
+	return "switching"
+}
 
 // A run is one driver's pass through one move. Without failures, the coordinator's run takes the phases up to ended in order.
 type run struct {
@@ -47,6 +66,22 @@ type run struct {
 	answered []bool     // by call of this round
 	pending  bool       // some call of this round must be repeated
 	cursors  [][]Cursor // by target's cell and then by source, as last heard
+
+	try       int           // of the switch
+	restUntil time.Duration // after a try was postponed
+	now       time.Duration // of the last Driver.Calls
+}
+
+// followTry goes back to warming if the coordinator's log has voided the run's try. Writes then flow for as long as the next try may hold them up.
+func (r *run) followTry(try int) {
+	if try <= r.try {
+		return
+	}
+	r.try = try
+	r.restUntil = r.now + freezeTimeoutOf(try)
+	if r.phase >= warming {
+		r.enter(warming)
+	}
 }
 
 func (r *run) done(c Call, result Result) {
@@ -54,19 +89,19 @@ func (r *run) done(c Call, result Result) {
 		return
 	}
 	r.answered[c.index] = true
-	r.pending = r.pending || result.Pending
+	r.pending = r.pending || result.Pending || c.Rests
 	switch {
 	case r.salvage != nil:
 		r.salvageDone(c, result)
-	case r.phase == deciding, r.phase == cancelling, r.phase == inquiring:
-		r.obey(result.OK)
+	case r.phase == deciding, r.phase == postponing, r.phase == cancelling, r.phase == inquiring:
+		r.obey(result)
 	case r.phase < deciding && !r.accept(c, result):
 		r.enter(cancelling)
 	case slices.Contains(r.answered, false):
 		// The round goes on.
 	case r.pending, r.phase == copyingHistory, r.phase == copyingLast:
 		r.enter(r.phase) // until nothing is left to copy
-	case r.phase == rollingBack:
+	case r.phase == rollingBack, r.phase == thawing:
 		r.enter(ended)
 	default:
 		r.enter(r.phase + 1)
@@ -74,10 +109,16 @@ func (r *run) done(c Call, result Result) {
 }
 
 // obey follows the coordinator's word on whether the move is on.
-func (r *run) obey(on bool) {
+func (r *run) obey(word Result) {
+	isVoid := word.Try > r.try
 	switch {
-	case !on:
+	case !word.OK:
 		r.enter(rollingBack)
+	case isVoid && r.phase == deciding:
+		r.followTry(word.Try)
+	case isVoid && r.phase == postponing:
+		r.try = word.Try
+		r.enter(thawing)
 	case r.coordinates: // The move has outlived a Decide or a Cancel, so it is decided.
 		r.enter(releasing)
 	default:
@@ -132,9 +173,9 @@ func (r *run) calls() []Call {
 	case copyingHistory:
 		return r.copies(func(c Cursor) bool { return c.Before != EndOfTime })
 	case warming:
-		return append(callEach(Call{Action: Warm}, targets), r.copies(unfinished)...)
+		return append(callEach(Call{Action: Warm, Rests: r.now < r.restUntil}, targets), r.copies(r.unfinished)...)
 	case catchingUp, copyingLast:
-		return r.copies(unfinished)
+		return r.copies(r.unfinished)
 	case freezing:
 		return r.appends(Freeze, sources...)
 	case deciding:
@@ -145,6 +186,10 @@ func (r *run) calls() []Call {
 		return r.appends(Open, targets...)
 	case finishing:
 		return r.appends(Finish, r.move.Coordinator())
+	case postponing:
+		return r.appends(Postpone, r.move.Coordinator())
+	case thawing:
+		return r.appends(Thaw, sources...)
 	case cancelling:
 		return r.appends(Cancel, r.move.Coordinator())
 	case inquiring:
@@ -155,10 +200,12 @@ func (r *run) calls() []Call {
 	return nil
 }
 
-func unfinished(c Cursor) bool { return !c.Final }
+func (r *run) unfinished(c Cursor) bool { return !c.isFinalFor(r.try) }
 
 func (r *run) appends(step Step, shards ...cluster.ShardID) []Call {
-	return callEach(Call{Action: Append, Entry: r.move.entry(step)}, shards)
+	entry := r.move.entry(step)
+	entry.Try = r.try
+	return callEach(Call{Action: Append, Entry: entry}, shards)
 }
 
 func callEach(c Call, shards []cluster.ShardID) (calls []Call) {

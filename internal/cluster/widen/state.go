@@ -32,11 +32,13 @@ type metricState struct {
 	stage stage
 	grid  *Grid // the newest that the shard has released to or opened under; nil for the layout
 
-	move    *Move    // set exactly while frozen, loading or ready
-	cursors []Cursor // by source, while loading or ready
+	move      *Move    // set exactly while frozen, loading or ready
+	cursors   []Cursor // by source, while loading or ready
+	frozenTry int      // the highest of a Freeze, while frozen
 
 	coordinated *Move // from Plan until Cancel or Finish
 	decided     bool
+	try         int // the first that Postpone has not voided
 
 	keeps bool // the shard has series from before grid, until Discard
 }
@@ -148,9 +150,9 @@ func (s State) Holdings() (list []Holding) {
 func (s State) Apply(pos cluster.Position, e Entry) (State, Result, Effect) {
 	m := s.get(e.Metric)
 	switch e.Step {
-	case Plan, Decide, Cancel, Inquire, Finish:
+	case Plan, Decide, Postpone, Cancel, Inquire, Finish:
 		on := m.coordinate(pos, e)
-		return s.with(m), Result{OK: on}, NoEffect
+		return s.with(m), Result{OK: on, Try: m.try}, NoEffect
 	case Salvage, Gathered, Discard:
 		result, effect := m.applySalvage(e)
 		return s.with(m), result, effect
@@ -183,11 +185,14 @@ func (m *metricState) coordinate(pos cluster.Position, e Entry) bool {
 		return false
 	}
 	switch {
-	case e.Step == Decide:
+	case e.Step == Decide && e.Try >= m.try:
 		m.decided = true
+	case e.Step == Postpone && !m.decided:
+		m.try = max(m.try, e.Try+1)
 	case e.Step == Cancel && !m.decided, e.Step == Finish:
 		m.coordinated = nil
 		m.decided = false
+		m.try = 0
 	}
 	return m.coordinated != nil
 }
@@ -199,7 +204,7 @@ func (m *metricState) plan(pos cluster.Position, proposed *Move) bool {
 	}
 	grid := *proposed.To
 	grid.Version = Version{Generation: proposed.From.Generation + 1, Plan: pos}
-	m.coordinated = &Move{From: proposed.From, Sources: proposed.Sources, To: &grid}
+	m.coordinated = &Move{From: proposed.From, Sources: proposed.Sources, To: &grid, Retries: proposed.Retries}
 	return true
 }
 
@@ -217,10 +222,15 @@ func (m *metricState) participate(e Entry) Effect {
 	case e.Step == Freeze && m.serves(e.Move.From):
 		m.stage = frozen
 		m.move = e.Move
+		m.frozenTry = e.Try
 	case !leadsTo(m.move, e.Version):
 		// The other steps need a Begin or Freeze of the same move.
-	case e.Step == Load && m.stage == loading:
+	case e.Step == Load && m.takesLoads():
 		return m.load(e)
+	case e.Step == Freeze && m.stage == frozen:
+		m.frozenTry = max(m.frozenTry, e.Try)
+	case e.Step == Thaw && m.stage == frozen && m.frozenTry < e.Try:
+		m.leaveMove(serving)
 	case e.Step == Release && m.stage == frozen:
 		m.grid = m.move.To
 		m.leaveMove(released)
@@ -254,6 +264,11 @@ func (m *metricState) begin(move *Move) Effect {
 	return NoEffect
 }
 
+// takesLoads includes a target that was ready for a try of the switch, which may have been postponed since.
+func (m *metricState) takesLoads() bool {
+	return m.stage == loading || (m.stage == ready && m.move.Retries)
+}
+
 // load takes samples only at the present cursor, so that no slice is skipped. The last source's final Load makes the target ready.
 func (m *metricState) load(e Entry) Effect {
 	if e.Source >= len(m.cursors) || m.cursors[e.Source] != e.From {
@@ -261,6 +276,7 @@ func (m *metricState) load(e Entry) Effect {
 	}
 	m.cursors = slices.Clone(m.cursors)
 	m.cursors[e.Source] = e.To
+	m.stage = loading
 	if !slices.ContainsFunc(m.cursors, func(c Cursor) bool { return !c.Final }) {
 		m.stage = ready
 	}
@@ -280,4 +296,5 @@ func (m *metricState) leaveMove(next stage) {
 	m.stage = next
 	m.move = nil
 	m.cursors = nil
+	m.frozenTry = 0
 }

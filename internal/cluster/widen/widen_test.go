@@ -20,6 +20,7 @@ type logs struct {
 	states    [8]State
 	index     uint64
 	entries   []logged
+	retries   bool              // as Move.Retries
 	published cluster.Directory // as drivers know it
 }
 
@@ -60,6 +61,7 @@ func (l *logs) plan() *Move {
 	free := slices.DeleteFunc(d.Route(nil).Shards, func(id cluster.ShardID) bool { return slices.Contains(sources, id) })
 	e, err := PlanOf(d, "m", placement.Shape{Bands: 1, Rows: 1, Splits: []placement.Split{placement.SplitOf("j", "i", 2)}}, free[:3])
 	require.NoError(l.t, err)
+	e.Move.Retries = l.retries
 	require.True(l.t, l.append(e.Move.Coordinator(), e).OK)
 	return l.states[e.Move.Coordinator()].Moves()[0]
 }
@@ -196,6 +198,74 @@ func TestTheDriverStopsCopyingOnceASourceHasCancelled(t *testing.T) {
 	}
 	l.requireNoMoves()
 	require.Empty(t, l.directory().Grids())
+}
+
+// Every shard has a driver, and each last Load takes ten seconds, as in an overload.
+func TestASlowSwitchIsPostponedUntilItFitsAndCopiesHistoryOnce(t *testing.T) {
+	l := newLogs(t)
+	l.retries = true
+	m := l.plan()
+	type underWay struct {
+		Call
+		driver *Driver
+		due    time.Duration
+	}
+	var (
+		drivers []*Driver
+		calls   []underWay
+		thawed  time.Duration
+	)
+	for id := range l.states {
+		drivers = append(drivers, NewDriver(cluster.ShardID(id)))
+	}
+	const tick = 100 * time.Millisecond
+	for now := time.Duration(0); now < 2*time.Minute; now += tick {
+		for id, d := range drivers {
+			for _, c := range d.Calls(l.states[id], l.published, now) {
+				due := now
+				if c.Action == Copy && l.states[c.Shard].AdmitRef("m") == Wait {
+					due += 10 * time.Second
+				}
+				calls = append(calls, underWay{c, d, due})
+			}
+		}
+		calls = slices.DeleteFunc(calls, func(c underWay) bool {
+			if c.due <= now {
+				c.driver.Done(c.Call, l.serve(c.Call))
+			}
+			return c.due <= now
+		})
+		if l.states[m.Sources[1]].AdmitRef("m") == Proceed {
+			thawed += tick
+		}
+	}
+	require.Equal(t, []*Grid{m.To}, l.directory().Grids())
+	l.requireNoMoves()
+	require.Greater(t, thawed, 2*FreezeTimeout+4*FreezeTimeout, "writes get time between the tries")
+	for _, e := range l.entries {
+		require.NotContains(t, []Step{Cancel, Rollback}, e.entry.Step)
+		if e.entry.Step == Decide {
+			require.Equal(t, 2, e.entry.Try)
+		}
+	}
+}
+
+func TestAPostponedTryCannotBeDecidedAndADecidedOneCannotBePostponed(t *testing.T) {
+	for _, isDecided := range []bool{false, true} {
+		l := newLogs(t)
+		l.retries = true
+		m := l.plan()
+		l.drive(m.Coordinator(), 0, Decide)
+		if isDecided {
+			l.append(m.Coordinator(), m.entry(Decide))
+		}
+		l.drive(m.Sources[1], FreezeTimeout, noStop)
+		l.append(m.Coordinator(), m.entry(Decide))
+		require.Equal(t, isDecided, l.states[m.Coordinator()].get("m").decided)
+		for _, source := range m.Sources {
+			require.Equal(t, isDecided, l.states[source].AdmitRef("m") == Wait)
+		}
+	}
 }
 
 func TestEntriesOfFinishedMovesChangeNothing(t *testing.T) {

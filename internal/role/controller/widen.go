@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
@@ -21,7 +22,9 @@ import (
 const (
 	// censusTimeout allows for a shard with millions of series.
 	censusTimeout = 30 * time.Second
-	stepTimeout   = 5 * time.Second
+	// stepTimeout outlasts a failover. A primary that is paused gives no reply, so one try takes at most tryTimeout.
+	stepTimeout, tryTimeout = 20 * time.Second, 3 * time.Second
+	stepRetry               = 100 * time.Millisecond
 )
 
 // keepWidening starts the moves that the policy asks for.
@@ -76,8 +79,9 @@ func (t *term) startMove(ctx context.Context, fleet *policy.Fleet, need policy.N
 		Metric: need.Metric, Generation: plan.Move.From.Generation + 1, Coordinator: plan.Move.Coordinator(),
 		FromShards: len(plan.Move.Sources), ToShards: len(plan.Move.To.Shards),
 	}
-	on, err := t.sendStep(ctx, move.Coordinator, plan)
-	if err == nil && !on {
+	plan.Move.Retries = fleet.Map.Level() >= level.Grown
+	on, isRepeat, err := t.sendStep(ctx, move.Coordinator, plan)
+	if err == nil && !on && !isRepeat { // A repeat may have met the move that its first try began.
 		return move, fault.Refused("the shards of %q are in another move, or have just ended one; try again in a few seconds", need.Metric)
 	}
 	copies = policy.CopiesOf(plan.Move.To, census)
@@ -98,7 +102,7 @@ func (t *term) cancelMove(ctx context.Context, metric string, orSalvage bool) (m
 		return move, err
 	}
 	version := widen.Version{Generation: move.Generation, Plan: move.Plan}
-	on, err := t.sendStep(ctx, move.Coordinator, widen.Entry{Step: widen.Cancel, Metric: metric, Version: version})
+	on, _, err := t.sendStep(ctx, move.Coordinator, widen.Entry{Step: widen.Cancel, Metric: metric, Version: version})
 	if err != nil {
 		return move, err
 	}
@@ -124,7 +128,7 @@ func (t *term) cancelSalvage(ctx context.Context, metric string, notMoving error
 		return controlapi.MetricMove{}, notMoving
 	}
 	for _, id := range grid.Shards {
-		wasGathering, err := t.sendStep(ctx, id, widen.Entry{Step: widen.Gathered, Metric: metric, Version: grid.Version})
+		wasGathering, _, err := t.sendStep(ctx, id, widen.Entry{Step: widen.Gathered, Metric: metric, Version: grid.Version})
 		if err != nil {
 			return controlapi.MetricMove{}, err
 		}
@@ -164,23 +168,39 @@ func (t *term) takeCensus(ctx context.Context, m *cluster.Map, metric string) (t
 	return total, err
 }
 
-// sendStep logs a step on a move's coordinator, and reports whether the move is on afterwards.
-func (t *term) sendStep(ctx context.Context, coordinator cluster.ShardID, step widen.Entry) (on bool, _ error) {
+// sendStep logs a step on a shard, whichever node leads it meanwhile. It reports whether the move is on afterwards, and whether an
+// earlier try may have logged the step too.
+func (t *term) sendStep(ctx context.Context, shard cluster.ShardID, step widen.Entry) (on, isRepeat bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	for {
+		on, err := t.tryStep(ctx, shard, step)
+		if err == nil {
+			return on, isRepeat, nil
+		}
+		isRepeat = true
+		if !pulse.Sleep(ctx, stepRetry) || t.ctx.Err() != nil {
+			return false, true, fault.Refused("shard %d may not have taken the step: %v; see `tidemark status`, and try again", shard, err)
+		}
+	}
+}
+
+func (t *term) tryStep(ctx context.Context, shard cluster.ShardID, step widen.Entry) (on bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+	defer cancel()
 	m := t.Map()
-	primary := m.Members[m.Shards[coordinator].View.Primary]
-	frame := batch.Frame{{Shard: coordinator, Data: batch.Step(step)}}
-	var reply batch.Reply
+	primary := m.Members[m.Shards[shard].View.Primary]
+	frame := batch.Frame{{Shard: shard, Data: batch.Step(step)}}
 	data, err := t.cfg.Pool.Call(ctx, primary.Address, batch.WriteMethod, frame.Append(nil))
-	if err == nil {
-		err = reply.Decode(data)
-	}
-	if err == nil && (len(reply) != 1 || reply[0].Status != batch.Committed) {
-		err = fmt.Errorf("node %q has not committed it", primary.ID)
-	}
 	if err != nil {
-		return false, fault.Refused("shard %d may not have taken the step: %v; see `tidemark status`, and try again", coordinator, err)
+		return false, err
+	}
+	var reply batch.Reply
+	if err := reply.Decode(data); err != nil {
+		return false, err
+	}
+	if len(reply) != 1 || reply[0].Status != batch.Committed {
+		return false, fmt.Errorf("node %q has not committed it", primary.ID)
 	}
 	return reply[0].Result.Step.OK, nil
 }

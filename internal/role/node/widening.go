@@ -57,6 +57,7 @@ func (w wideningReporter) moves() (news []*cluster.Grid, moves []controlapi.Metr
 			FromShards: len(move.Sources), ToShards: len(move.To.Shards), Coordinator: move.Coordinator(),
 			Waiting: w.shards.MoveWaits(move.To.Metric),
 		}
+		line.Phase, line.Postponed = w.shards.MovePhase(move)
 		if !slices.Contains(moves, line) {
 			moves = append(moves, line)
 		}

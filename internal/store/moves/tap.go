@@ -17,6 +17,9 @@ import (
 // tapKeptFor is how long a tap outlives the last copy that used it. One slice of a large metric can take minutes.
 const tapKeptFor = 10 * time.Minute
 
+// mostPeriods bounds a tap while a copy fails again and again, since each try begins a period.
+const mostPeriods = 32
+
 // A tap notes what is written to a metric while a primary copies it. So the last copy, for which writes wait, costs only as much
 // as has been written since the one before. The lists of changes would not do: they omit the samples that a pair's choice hides,
 // and OTLP points that store nothing. No checkpoint has a tap, and a copy without one sends a superset.
@@ -70,6 +73,7 @@ func (mv *Mover) cutTap(metric string, since uint64) (t *tap, written []*period,
 	for len(t.periods) > 1 && t.periods[1].after <= since {
 		t.periods = slices.Delete(t.periods, 0, 1)
 	}
+	t.periods = slices.Delete(t.periods, 0, max(len(t.periods)-mostPeriods, 0))
 	return t, slices.Clone(t.periods[:len(t.periods)-1]), t.periods[0].after <= since
 }
 

@@ -21,7 +21,7 @@ import (
 
 // The moves*.go files run package widen. This one keeps a driver for each shard that the node leads and that has a part in
 // a move. moves_calls.go carries out the drivers' calls, moves_copy.go is a source's side of a copy, and moves_vet.go a primary's
-// checks of a step. moves_retry.go says when to give up, moves_audit.go checks a copy, and moves_salvage.go and moves_saved.go
+// checks of a step. moves_retry.go repeats what fails and says what a move waits for, moves_audit.go checks a copy, and moves_salvage.go and moves_saved.go
 // are for after a loss.
 
 const (
@@ -42,6 +42,7 @@ type mover struct {
 	warmth  atomic.Pointer[Warmth]
 	guard   *contain.Guard // for a source's reads
 	waits   sync.Map       // by metric: its last moveWait
+	phases  sync.Map       // by moveID: its movePhase
 
 	downloading *semaphore.Weighted // lets the disk hold one SavedCopy at a time
 
@@ -63,7 +64,13 @@ type driver struct {
 	id       cluster.ShardID
 	shard    *store.Shard
 	errands  []*errand
-	progress map[widen.Version]*moveProgress
+	progress map[moveID]*moveProgress
+}
+
+// A moveID names a move. Two metrics can have equal versions, whose positions are in different coordinators' logs.
+type moveID struct {
+	metric  string
+	version widen.Version
 }
 
 // An errand is some calls of one round that are under way together.
@@ -74,40 +81,34 @@ type errand struct {
 
 // moveProgress is when a move that is driven from here reached some of its steps.
 type moveProgress struct {
+	isCoordinated          bool
 	began, warming, frozen time.Time
-	catchUps               map[cluster.ShardID]catchUps // by source
-	audit                  *audit                       // from the first Warm call
-}
-
-// catchUps sums up a source's copies of recent writes.
-type catchUps struct {
-	quickest time.Duration
-	stalled  int // those that were slow, and gained nothing on the quickest
+	quickest               map[cluster.ShardID]time.Duration // of each source's catch-ups
+	stalled                int                               // the catch-ups of all sources that were slow, and gained nothing on their quickest
+	audit                  *audit                            // from the first Warm call
 }
 
 const (
 	// Writes wait for about as long as the copy before the freeze took. That is at best quickCopy, and should not be over slowCopy.
 	quickCopy, slowCopy = 100 * time.Millisecond, widen.FreezeTimeout / 6
 	// After mostStalled copies, more will not help, as when the time goes on a slow disk's commits. The switch is then tried all
-	// the same, and widen.FreezeTimeout cancels it if writes wait for too long.
+	// the same, and is postponed if writes wait for too long.
 	mostStalled = 20
 )
 
 // needsAnotherCopy notes how long a source has taken to copy its recent writes. The last copy has what was written meanwhile,
-// so writes are not frozen while copies are too slow, or still getting quicker. Whatever the times, a source asks for only so many.
+// so writes are not frozen while copies are too slow, or still getting quicker. Whatever the times, a move asks for only so many.
 func (p *moveProgress) needsAnotherCopy(source cluster.ShardID, took time.Duration) bool {
-	c, known := p.catchUps[source]
-	isGaining := !known || took < c.quickest*9/10
-	if isGaining {
-		c.quickest = took
-	} else if took > slowCopy {
-		c.stalled++
-	}
-	p.catchUps[source] = c
-	if isGaining {
+	quickest, known := p.quickest[source]
+	if isGaining := !known || took < quickest*9/10; isGaining {
+		p.quickest[source] = took
 		return took > quickCopy
 	}
-	return took > slowCopy && c.stalled < mostStalled
+	if took <= slowCopy {
+		return false
+	}
+	p.stalled++
+	return p.stalled < mostStalled
 }
 
 func (h *Host) runMoves() {
@@ -192,7 +193,7 @@ func (h *Host) driveAll() (wasDriving bool) {
 			if !needsDriver(sh.Moves()) {
 				continue
 			}
-			d = &driver{Driver: widen.NewDriver(s.id), id: s.id, shard: sh, progress: map[widen.Version]*moveProgress{}}
+			d = &driver{Driver: widen.NewDriver(s.id), id: s.id, shard: sh, progress: map[moveID]*moveProgress{}}
 		}
 		h.drive(d)
 		if len(d.errands) > 0 || needsDriver(sh.Moves()) {
@@ -201,7 +202,7 @@ func (h *Host) driveAll() (wasDriving bool) {
 	}
 	for id, d := range old {
 		if h.mover.drivers[id] != d {
-			d.stop()
+			h.mover.stop(d)
 		}
 	}
 	return wasDriving
@@ -209,10 +210,13 @@ func (h *Host) driveAll() (wasDriving bool) {
 
 func needsDriver(s widen.State) bool { return len(s.Moves())+len(s.Salvaging()) > 0 }
 
-func (d *driver) stop() {
+func (m *mover) stop(d *driver) {
 	d.cancelErrands(func(*errand) bool { return true })
-	for _, p := range d.progress {
+	for id, p := range d.progress {
 		p.stopAudit()
+		if p.isCoordinated {
+			m.phases.Delete(id)
+		}
 	}
 }
 
@@ -291,10 +295,15 @@ func (h *Host) startErrand(d *driver, calls []widen.Call) {
 // noteProgress times a move's steps, and logs its start and its end.
 func (h *Host) noteProgress(d *driver, c widen.Call) *moveProgress {
 	to := c.Move.To
-	p := d.progress[to.Version]
+	id := moveID{to.Metric, to.Version}
+	p := d.progress[id]
 	if p == nil {
-		p = &moveProgress{began: time.Now(), catchUps: map[cluster.ShardID]catchUps{}}
-		d.progress[to.Version] = p
+		p = &moveProgress{began: time.Now(), quickest: map[cluster.ShardID]time.Duration{}}
+		d.progress[id] = p
+	}
+	if phase, postponed := c.Phase(); phase != "" {
+		p.isCoordinated = true
+		h.mover.phases.Store(id, movePhase{phase, postponed})
 	}
 	switch step := c.Entry.Step; {
 	case c.Action == widen.Warm && p.warming.IsZero():
@@ -302,6 +311,10 @@ func (h *Host) noteProgress(d *driver, c widen.Call) *moveProgress {
 		p.audit = h.startAudit(c.Move)
 	case step == widen.Freeze:
 		p.frozen = time.Now()
+		p.stalled = 0
+		clear(p.quickest)
+	case step == widen.Thaw:
+		h.cfg.Logger.Warn("a metric's switch held up writes for too long, and will be tried again", "metric", to.Metric, "tries", c.Entry.Try)
 	case step == widen.Finish && !p.frozen.IsZero():
 		paused := time.Since(p.frozen)
 		h.metrics.movePause.Observe(paused.Seconds())

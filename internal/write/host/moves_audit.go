@@ -121,7 +121,7 @@ func (h *Host) askToCount(ctx context.Context, id cluster.ShardID, req countRequ
 	if err != nil {
 		return tally, err
 	}
-	tries := retry{metric: req.Metric, limit: copyRetryLimit}
+	tries := retry{metric: req.Metric}
 	for {
 		reply, err := h.callPrimary(ctx, primaryOf(h.cfg.Control.Map(), id), []cluster.ShardID{id}, countMethod, encoded, countTimeout)
 		if err == nil {

@@ -46,6 +46,10 @@ func (h *Host) carryOut(ctx context.Context, calls []widen.Call, warmingSince ti
 	case widen.Copy:
 		return h.askToCopy(ctx, widen.CopyRequestOf(calls))
 	case widen.Warm:
+		if calls[0].Rests {
+			h.noteWait(calls[0].Move.To.Metric, "its last switch held up writes for too long, and they get time to catch up")
+			pulse.Sleep(ctx, warmWait)
+		}
 		result := a.poll(ctx)
 		if result.OK && !result.Pending {
 			result.Pending = !h.maySwitch(ctx, calls[0].Move.To, warmingSince)
@@ -59,7 +63,7 @@ func (h *Host) carryOut(ctx context.Context, calls []widen.Call, warmingSince ti
 	for i, c := range calls {
 		frame[i] = batch.Entry{Shard: c.Shard, Data: batch.Step(c.Entry)}
 	}
-	results, _ := h.logSteps(ctx, batch.WriteMethod, frame) // A step that was given up cancels the move.
+	results, _ := h.logSteps(ctx, batch.WriteMethod, frame) // A step that is refused for good cancels the move.
 	if slices.ContainsFunc(results, func(r widen.Result) bool { return r.Pending }) {
 		pulse.Sleep(ctx, moveTick)
 	}
@@ -67,7 +71,7 @@ func (h *Host) carryOut(ctx context.Context, calls []widen.Call, warmingSince ti
 }
 
 // logSteps has the primaries of some shards log the same kind of step, and returns the results once all have committed or ctx has
-// ended. If it gives up on one, that result is not OK, and the error says why.
+// ended. If one is refused for good, that result is not OK, and the error says why.
 func (h *Host) logSteps(ctx context.Context, method rpc.Method, steps batch.Frame) ([]widen.Result, error) {
 	first := batch.StepOf(steps[0].Data)
 	h.reach("sending", first)
@@ -76,7 +80,7 @@ func (h *Host) logSteps(ctx context.Context, method rpc.Method, steps batch.Fram
 	for i := range all {
 		all[i] = i
 	}
-	s.send(all, retry{metric: first.Metric, limit: retryLimitOf(first.Step)})
+	s.send(all, retry{metric: first.Metric})
 	err := s.sending.Wait()
 	return s.results, err
 }
@@ -173,11 +177,11 @@ func (h *Host) callPrimary(ctx context.Context, node cluster.ID, shards []cluste
 	return h.cfg.Pool.Call(ctx, h.cfg.Control.Map().Members[node].Address, method, req)
 }
 
-// askToCopy returns results that are not OK if the source keeps failing.
+// askToCopy repeats a request until the source has served it, or ctx has ended.
 func (h *Host) askToCopy(ctx context.Context, req widen.CopyRequest) []widen.Result {
 	source, encoded := req.Shard(), req.Append(nil)
 	results := make([]widen.Result, len(req.Targets))
-	tries := retry{metric: req.Move.To.Metric, limit: copyRetryLimit}
+	tries := retry{metric: req.Move.To.Metric}
 	for {
 		data, err := h.callPrimary(ctx, primaryOf(h.cfg.Control.Map(), source), []cluster.ShardID{source}, sliceMethod, encoded, sliceTimeout)
 		r := wire.NewReader(data)
@@ -204,6 +208,9 @@ func (h *Host) SetWarmth(w Warmth) { h.mover.warmth.Store(&w) }
 // node that is away would keep the metric only on shards that have released it, and be of no use if the others were lost.
 func (h *Host) maySwitch(ctx context.Context, to *widen.Grid, warmingSince time.Time) bool {
 	if time.Since(warmingSince) < maxWarming && !h.areWarm(ctx, to) {
+		if time.Since(warmingSince) > waitShownAfter {
+			h.noteWait(to.Metric, "its summaries are not yet computed on the new shards")
+		}
 		return false
 	}
 	m := h.cfg.Control.Map()

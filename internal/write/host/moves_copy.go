@@ -182,7 +182,7 @@ func (c *metricCopy) send(samples [][]byte, to widen.Cursor, isHistory bool) err
 			return err
 		}
 	}
-	results, cause := c.h.logSteps(c.ctx, method, frame) // A target that was given up counts as Failed.
+	results, cause := c.h.logSteps(c.ctx, method, frame) // A target that refuses for good counts as Failed.
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}

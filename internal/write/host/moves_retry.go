@@ -2,56 +2,36 @@ package host
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/pulse"
 )
 
-// A move holds a slot that other metrics need. So until writes are frozen, a call that keeps failing cancels the move.
+// No failed call ends a move. It is repeated until it succeeds or the move is cancelled, and `status` shows the failure meanwhile.
 const (
 	// A call is repeated after firstRetry, and then ever later.
 	firstRetry, lastRetry = 10 * time.Millisecond, 250 * time.Millisecond
-	// copyRetryLimit outlasts a failover, and beginRetryLimit the purge of a large metric that is coming back.
-	copyRetryLimit, beginRetryLimit = time.Minute, 5 * time.Minute
 	// A failure is reported once it has lasted for waitShownAfter, and until it has not recurred for waitShownFor.
 	waitShownAfter, waitShownFor = 3 * time.Second, stepTimeout + time.Second
 )
 
-// retryLimitOf returns 0 for a step that must be repeated until it commits.
-func retryLimitOf(step widen.Step) time.Duration {
-	switch step {
-	case widen.Begin:
-		return beginRetryLimit
-	case widen.Load:
-		return copyRetryLimit
-	}
-	return 0
-}
-
 // retry is the failures of one call.
 type retry struct {
 	metric string
-	limit  time.Duration // from the first failure or the end of an outage, or 0 for none
 	since  time.Time
 	pause  time.Duration
 }
 
-// tryAgain notes a failure, and waits. It returns false if the call has failed for too long, or ctx has ended.
+// tryAgain notes a failure, and waits. It returns false if ctx has ended.
 func (h *Host) tryAgain(ctx context.Context, r *retry, cause error) bool {
-	// With no controller the map shows no outage. Nor does any other move wait for the slot.
-	if r.since.IsZero() || !h.cfg.Control.Connected() || hasShardDown(h.cfg.Control.Map()) {
+	if r.since.IsZero() {
 		r.since = time.Now()
 	}
-	switch failing := time.Since(r.since); {
-	case ctx.Err() != nil:
+	if ctx.Err() != nil {
 		return false
-	case r.limit > 0 && failing > r.limit:
-		h.giveUpCall(r.metric, cause)
-		return false
-	case failing > waitShownAfter:
+	}
+	if time.Since(r.since) > waitShownAfter {
 		h.noteWait(r.metric, cause.Error())
 	}
 	r.pause = min(max(2*r.pause, firstRetry), lastRetry)
@@ -59,13 +39,6 @@ func (h *Host) tryAgain(ctx context.Context, r *retry, cause error) bool {
 		h.cfg.Control.Refresh()
 	}
 	return pulse.Sleep(ctx, r.pause)
-}
-
-// hasShardDown reports whether some shard waits for a node that is down.
-func hasShardDown(m *cluster.Map) bool {
-	return slices.ContainsFunc(m.Shards, func(s cluster.Shard) bool {
-		return slices.ContainsFunc(s.View.InSync, func(id cluster.ID) bool { return !m.Live(id) })
-	})
 }
 
 func (h *Host) giveUpCall(metric string, cause error) {
@@ -90,4 +63,17 @@ func (h *Host) MoveWaits(metric string) string {
 		return w.cause
 	}
 	return ""
+}
+
+// A movePhase is how far a move that this node coordinates has come.
+type movePhase struct {
+	name      string
+	postponed int
+}
+
+// MovePhase returns widen.Call.Phase of a move that this node coordinates, or else "".
+func (h *Host) MovePhase(move *widen.Move) (phase string, postponed int) {
+	last, _ := h.mover.phases.Load(moveID{move.To.Metric, move.To.Version})
+	p, _ := last.(movePhase)
+	return p.name, p.postponed
 }

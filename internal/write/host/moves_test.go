@@ -64,22 +64,34 @@ func TestManySeriesAreShedAfterADelayAndInTurns(t *testing.T) {
 }
 
 func TestCopiesAreRepeatedWhileTheyAreSlowOrGetQuicker(t *testing.T) {
-	p := moveProgress{catchUps: map[cluster.ShardID]catchUps{}}
+	p := moveProgress{quickest: map[cluster.ShardID]time.Duration{}}
 	require.True(t, p.needsAnotherCopy(1, 8*time.Second))
 	require.False(t, p.needsAnotherCopy(2, quickCopy))
 	require.True(t, p.needsAnotherCopy(1, 3*time.Second))
-	require.True(t, p.needsAnotherCopy(1, 3*time.Second), "a freeze would time out, and the whole copy be lost")
+	require.True(t, p.needsAnotherCopy(1, 3*time.Second), "a freeze would time out")
 	require.True(t, p.needsAnotherCopy(1, slowCopy))
 	require.False(t, p.needsAnotherCopy(1, slowCopy))
 }
 
 func TestCatchUpsEndWhateverTheyTake(t *testing.T) {
 	for _, times := range [][]time.Duration{{time.Second}, {2 * time.Second, time.Second}, {time.Second, 2 * quickCopy}} {
-		p := moveProgress{catchUps: map[cluster.ShardID]catchUps{}}
+		p := moveProgress{quickest: map[cluster.ShardID]time.Duration{}}
 		for round := range 100 {
 			again := p.needsAnotherCopy(1, times[round%len(times)])
 			require.False(t, again && round > 2*mostStalled, "copies that take %v", times)
 		}
+	}
+}
+
+// In each round another source is slow, so no round is quick on all of them.
+func TestCatchUpsEndThoughSomeSourceIsAlwaysSlow(t *testing.T) {
+	const sources = 16
+	p := moveProgress{quickest: map[cluster.ShardID]time.Duration{}}
+	for source := range cluster.ShardID(sources) {
+		p.needsAnotherCopy(source, quickCopy)
+	}
+	for round := 0; p.needsAnotherCopy(cluster.ShardID(round%sources), 2*slowCopy); round++ {
+		require.Less(t, round, mostStalled)
 	}
 }
 
@@ -88,7 +100,7 @@ func someMove() *widen.Move {
 	return &widen.Move{Sources: []cluster.ShardID{0}, To: to}
 }
 
-func TestCallsThatKeepFailingEndAMoveOnlyBeforeItsSwitch(t *testing.T) {
+func TestACallThatKeepsFailingIsShownAndEndsNoMove(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		leaderless := &control{m: &cluster.Map{Shards: make([]cluster.Shard, 2)}}
 		h, move := &Host{cfg: Config{Control: leaderless, Logger: slog.New(slog.DiscardHandler)}}, someMove()
@@ -96,17 +108,15 @@ func TestCallsThatKeepFailingEndAMoveOnlyBeforeItsSwitch(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 			defer cancel()
 			entry := widen.Entry{Step: step, Metric: "up", Version: move.To.Version, Move: move}
-			began := time.Now()
-			require.False(t, h.carryOut(ctx, []widen.Call{{Action: action, Move: move, Entry: entry}}, began, nil)[0].OK)
-			require.Greater(t, time.Since(began), 30*time.Second, "a failover must not cancel a move")
+			require.False(t, h.carryOut(ctx, []widen.Call{{Action: action, Move: move, Entry: entry}}, time.Now(), nil)[0].OK)
 			require.Contains(t, h.MoveWaits("up"), errNoPrimary.Error())
 			return ctx.Err() == nil
 		}
-		require.True(t, givesUp(widen.Copy, widen.Load))
-		require.True(t, givesUp(widen.Append, widen.Load))
-		require.True(t, givesUp(widen.Append, widen.Begin))
-		for _, step := range []widen.Step{widen.Decide, widen.Cancel, widen.Inquire, widen.Release, widen.Open, widen.Rollback} {
-			require.False(t, givesUp(widen.Append, step), step)
+		require.False(t, givesUp(widen.Copy, widen.Load))
+		for step := widen.Decide; step <= widen.Thaw; step++ {
+			if step != widen.Gathered && step != widen.Adopt && step != widen.Salvage {
+				require.False(t, givesUp(widen.Append, step), step)
+			}
 		}
 	})
 }
@@ -161,4 +171,44 @@ func TestAMoveSwitchesOnlyIfItsCopyHasEverySample(t *testing.T) {
 		r.eventually("the move has ended", func() bool { return len(h.Held(0).Moves().Moves()) == 0 })
 		require.Equal(t, !skips, h.Held(0).Moves().Released("m"))
 	}
+}
+
+// The coordinator hangs before Decide, as on a node with no core to spare. So the target is complete when the source thaws and takes another sample.
+func TestASwitchThatTakesTooLongKeepsItsCopyAndIsTriedAgain(t *testing.T) {
+	var begins, decides atomic.Int32
+	hang, resume := context.WithCancel(t.Context())
+	defer resume()
+	r := newRig(t, 1, 2, func(cfg *Config) {
+		cfg.Breakpoint = func(event string, _ uint64) {
+			switch event {
+			case "sending-begin":
+				begins.Add(1)
+			case "sending-decide":
+				decides.Add(1)
+				<-hang.Done()
+			}
+		}
+	})
+	r.clock = time.Now().Add(-time.Hour).UnixMilli()
+	r.write()
+	r.commit(batch.Entry{Data: sampleEntry("m", r.clock)})
+	h, move := r.host(0), someMove()
+	move.To.Metric = "m"
+	move.Retries = true
+	r.commit(batch.Entry{Data: batch.Step(widen.Entry{Step: widen.Plan, Metric: "m", Version: move.To.Version, Move: move})})
+	r.eventually("the switch hangs", func() bool { return decides.Load() > 0 })
+	r.eventually("the source thaws", func() bool { return h.Held(0).Moves().AdmitRef("m") == widen.Proceed })
+	r.commit(batch.Entry{Data: sampleEntry("m", r.clock+1)})
+	planned := h.Held(0).Moves().Moves()[0]
+	resume()
+	r.eventually("the phase is shown", func() bool {
+		phase, postponed := h.MovePhase(planned)
+		return postponed == 1 && strings.Contains(phase, "checking the copy") && strings.Contains(h.MoveWaits("m"), "held up writes")
+	})
+	r.eventually("the move has ended", func() bool { return len(h.Held(0).Moves().Moves()) == 0 })
+	require.True(t, h.Held(0).Moves().Released("m"))
+	require.EqualValues(t, 1, begins.Load())
+	copied, err := h.Held(1).Count(t.Context(), "m", 0, time.Now().UnixMilli())
+	require.NoError(t, err)
+	require.EqualValues(t, 2, (&widen.Tally{From: copied.From, Until: copied.Until}).Lacks(&copied))
 }

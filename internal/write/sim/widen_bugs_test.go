@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +27,7 @@ const (
 	copyPastDeletion wideningBug = "copying past a deletion"
 	ignoreVersion    wideningBug = "not telling two uses of a shard apart"
 	thawAlone        wideningBug = "thawing without the coordinator"
+	decideVoidTry    wideningBug = "deciding a try that was postponed"
 	keepReplies      wideningBug = "keeping replies after a redirect"
 	cacheByIndex     wideningBug = "caching by list index"
 	releaseEarly     wideningBug = "releasing before the decision"
@@ -38,6 +40,13 @@ func (x *widening) plant(call widen.Call, correct request) request {
 	switch step := call.Entry.Step; {
 	case x.bug == thawAlone && step == widen.Cancel:
 		return func(_ *process, respond func(reply)) { respond(reply{}) }
+	case x.bug == decideVoidTry && step == widen.Decide:
+		decide := call.Entry
+		decide.Try = math.MaxInt32
+		return x.appendTo(call.Shard, func(shard cluster.ShardID, c *contents) {
+			x.stepEntry(decide)(shard, c)
+			c.reply.Try = 0
+		})
 	case x.bug == actBeforeCommit && call.Action == widen.Append:
 		return func(p *process, respond func(reply)) {
 			x.appendTo(call.Shard, func(shard cluster.ShardID, c *contents) {
@@ -71,16 +80,18 @@ func (x *widening) pinsAt(c *contents, pins []widen.Pin) []widen.Pin {
 
 func TestPlantedBugsOfWideningAreCaught(t *testing.T) {
 	suite.Large(t)
-	run := func(seed uint64, bug wideningBug, aim *moment) error {
+	run := func(seed uint64, bug wideningBug, aim *moment, retries bool) error {
 		x := newWidening(seed, nil)
 		x.bug = bug
 		x.aim = aim
+		x.retries = retries
 		x.clientsOnly = *clientsOnly
 		return x.simulate().err
 	}
 	// Random faults find these too, but take many more seeds.
 	aims := map[wideningBug]*moment{
 		openEarly:      {step: widen.Release},
+		decideVoidTry:  {step: widen.Decide},
 		copyFromCutLog: {step: widen.Load},
 	}
 	for bug, symptom := range map[wideningBug]string{
@@ -91,6 +102,7 @@ func TestPlantedBugsOfWideningAreCaught(t *testing.T) {
 		copyPastDeletion: "has a deleted sample",
 		ignoreVersion:    "belongs elsewhere",
 		thawAlone:        "two shards take the writes",
+		decideVoidTry:    "two shards take the writes",
 		keepReplies:      "counts a sample twice",
 		cacheByIndex:     "an answer",
 		releaseEarly:     "without a committed Decide",
@@ -102,10 +114,11 @@ func TestPlantedBugsOfWideningAreCaught(t *testing.T) {
 		}
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
+			retries := bug == decideVoidTry
 			for seed := *first; seed < *first+5000; seed++ {
-				if err := run(seed, bug, aims[bug]); err != nil && strings.Contains(err.Error(), symptom) {
+				if err := run(seed, bug, aims[bug], retries); err != nil && strings.Contains(err.Error(), symptom) {
 					t.Logf("seed %d: %v", seed, err)
-					require.NoError(t, run(seed, "", aims[bug]))
+					require.NoError(t, run(seed, "", aims[bug], retries))
 					return
 				}
 			}

@@ -110,6 +110,9 @@ func (x *widening) noteCall(d *driver, call widen.Call) {
 	case step == widen.Finish && !r.finished:
 		x.count["finished move"]++
 		r.finished = true
+		if call.Entry.Try > 0 {
+			x.count["move finished after a thaw"]++
+		}
 	case step == widen.Decide && r.driver != d:
 		x.count["move resumed after Decide"]++
 		r.driver = d

@@ -299,6 +299,7 @@ func (x *widening) propose() {
 		x.failf("plan: %v", err)
 		return
 	}
+	plan.Move.Retries = x.retries
 	coordinator := plan.Move.Coordinator()
 	x.send(x.controller(), x.primary(coordinator), x.appendTo(coordinator, x.stepEntry(plan)), func(reply) {})
 }

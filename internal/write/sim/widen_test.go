@@ -21,6 +21,7 @@ type widening struct {
 	*world
 	kinds       func(*world) []func(*node) // if set, the only faults of nodes
 	bug         wideningBug
+	retries     bool    // as widen.Move.Retries
 	clientsOnly bool    // only what clients get back is checked
 	stragglers  float64 // the share of messages that come again much later, and of requests that follow an old map
 
@@ -221,6 +222,16 @@ func TestMetricsWidenUnderFaults(t *testing.T) {
 		"finished move", "move resumed before Decide", "move resumed after Decide", "cancel by a source", "inquiry by a target",
 		"target rolled back", "copy refused", "redirect", "unknown ref", "cached reply", "deletion", "stale gateway",
 		"stale controller", "log lost", "takeover", "reload", "copy", "old disk", "empty disk")
+}
+
+func TestMovesThatRetryTheirSwitchWidenUnderFaults(t *testing.T) {
+	run := func(seed uint64, tell func(string, ...any)) *world {
+		x := newWidening(seed, tell)
+		x.retries = true
+		return x.simulate()
+	}
+	runWorlds(t, run, "finished move", "move finished after a thaw", "move resumed before Decide", "move resumed after Decide",
+		"target rolled back", "deletion", "log lost", "takeover", "old disk", "empty disk")
 }
 
 // Times here are simulated: a commit takes up to 50 ms.

@@ -46,7 +46,18 @@ func (l *Leader) metricMoves(now time.Time) (moves []controlapi.MetricMove) {
 	slices.SortFunc(moves, func(a, b controlapi.MetricMove) int {
 		return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(b.Generation, a.Generation), b.Plan.Compare(a.Plan), cmp.Compare(b.Waiting, a.Waiting))
 	})
-	return slices.CompactFunc(moves, func(a, b controlapi.MetricMove) bool { return a.Metric == b.Metric })
+	var merged []controlapi.MetricMove
+	for _, move := range moves {
+		if len(merged) == 0 || merged[len(merged)-1].Metric != move.Metric {
+			merged = append(merged, move)
+		}
+		// Any node may know what a move waits for, but only the coordinator's knows the phase.
+		if first := &merged[len(merged)-1]; move.Phase != "" && move.Plan == first.Plan {
+			first.Phase = move.Phase
+			first.Postponed = move.Postponed
+		}
+	}
+	return merged
 }
 
 // followMoves tells the pacer what the nodes report.
