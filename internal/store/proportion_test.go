@@ -43,8 +43,8 @@ func newPodFleet(t *testing.T, services int) *podFleet {
 	return f
 }
 
-// selects checks what a selector gives against each series' labels, and returns the selection.
-func (f *podFleet) selects(t *testing.T, selector string) *store.Selection {
+// selects checks what a selector gives against each series' labels, and returns the selection and how many it gave.
+func (f *podFleet) selects(t *testing.T, selector string) (*store.Selection, int) {
 	ms, err := parser.NewParser(parser.Options{}).ParseMetricSelector(selector)
 	require.NoError(t, err)
 	sel := f.Selection(ms, 0, 2000)
@@ -63,7 +63,7 @@ func (f *podFleet) selects(t *testing.T, selector string) *store.Selection {
 	slices.Sort(want)
 	require.NotEmpty(t, want)
 	require.Equal(t, want, got)
-	return sel
+	return sel, len(got)
 }
 
 func choiceOf(n int, value func(i int) string) string {
@@ -89,25 +89,36 @@ func TestASelectorCostsTheSameInAFleetTenTimesAsLarge(t *testing.T) {
 		"no name":                      `{pod="` + podName(7, 1) + `"}`,
 	}
 	small, large := newPodFleet(t, 200), newPodFleet(t, 2000)
-	for _, place := range []string{"live", "in limbo"} {
+	for _, place := range []string{"live", "in limbo", "in a file"} {
 		for kind, selector := range selectors {
 			t.Run(place+"/"+kind, func(t *testing.T) {
-				work := func(f *podFleet) int {
+				work := func(f *podFleet) (work, series int) {
 					f.selects(t, selector) // The first builds what the index lacks.
-					return f.selects(t, selector).Work()
+					sel, series := f.selects(t, selector)
+					return sel.Work(), series
 				}
-				require.LessOrEqual(t, work(large), work(small)*3/2)
+				limit, series := work(small)
+				limit += limit / 2
+				if place == "in a file" { // The pods of a small fleet share pages. At worst, each has its own.
+					limit = 255 * series
+				}
+				got, _ := work(large)
+				require.LessOrEqual(t, got, limit)
 			})
 		}
-		small.RetireAll()
-		large.RetireAll()
+		for _, f := range []*podFleet{small, large} {
+			if place == "in limbo" {
+				f.Flush()
+			}
+			f.RetireAll()
+		}
 	}
 }
 
 // Such a pattern has to meet each pod's name, but no series' labels, and writes go on meanwhile.
 func TestAPatternOnManyValuesStaysOnTheIndex(t *testing.T) {
 	f := newPodFleet(t, 2500)
-	sel := f.selects(t, `cpu{pod=~".*c77-.*"}`)
+	sel, _ := f.selects(t, `cpu{pod=~".*c77-.*"}`)
 	require.False(t, sel.Sieves())
 	require.Less(t, sel.Work(), 26_000)
 

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -67,15 +68,23 @@ func (w *Writer) addCatalog(rows []Entry) {
 	})
 	var body []byte
 	for serial := 0; len(rows) > 0; serial++ {
-		n := 0
-		for ; n < min(len(rows), pageRows) && rows[n].Key.Metric() == rows[0].Key.Metric(); n++ {
-			w.retired.widen(rows[n].MinT, rows[n].MaxT)
+		n := firstPageLen(rows)
+		for _, row := range rows[:n] {
+			w.retired.widen(row.MinT, row.MaxT)
 		}
 		k := pageKey(rows[0].Key.Metric(), rows[n-1].MaxT, serial)
 		body = appendPage(body[:0], rows[:n])
 		w.pages = w.addBody(w.pages, k, body)
 		rows = rows[n:]
 	}
+}
+
+// firstPageLen returns how many of a catalog's rows go on its first page.
+func firstPageLen(rows []Entry) (n int) {
+	for n < min(len(rows), pageRows) && rows[n].Key.Metric() == rows[0].Key.Metric() {
+		n++
+	}
+	return n
 }
 
 // addBody writes some bytes with their checksum, and appends their entry to those of a table.
@@ -232,8 +241,13 @@ func (p *Page) filter(m *labels.Matcher) {
 	if m.Matches("") {
 		keep[0] = 1
 	}
+	matches := m.Matches
+	if pattern.IsRegexp(m.Type) {
+		o := pattern.OutlineOf(m)
+		matches = func(value string) bool { return o.Matches(m, value) }
+	}
 	for code, in := 1, block.NewInput(c.packed); in.Len() > 0 && code <= pageRows; code++ {
-		if m.Matches(borrow(in.Bytes())) {
+		if matches(borrow(in.Bytes())) {
 			keep[code] = 1
 		}
 	}

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"math"
 	"runtime/debug"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -17,9 +19,8 @@ type Cursor struct {
 	s          *Segment
 	ms         []*labels.Matcher
 	mint, maxt int64
-	at, end    int      // pages
-	later      [][2]int // further ranges of pages, none of them empty
-	laterPages int
+	runs       pageRuns // that are still to read
+	left       int      // pages in runs
 }
 
 // Retirees returns a cursor before the first page.
@@ -27,67 +28,107 @@ func (s *Segment) Retirees(ms []*labels.Matcher, mint, maxt int64) (Cursor, erro
 	if name, ok := MetricOf(ms); ok {
 		return s.retireesOf(MetricHash(name), ms, mint, maxt)
 	}
-	if id, ok := tenant.Within(ms); ok && id != tenant.Default && s.labels.blocks.len() > 0 {
-		return s.retireesByName(ms, mint, maxt)
-	}
-	c, err := s.retireesBetween(Key{}, Key{math.MaxUint64, math.MaxUint64}, ms, mint, maxt)
-	if err != nil {
-		return c, err
-	}
-	lives, err := c.narrow()
-	if lives.MinT > lives.MaxT {
-		c.end = c.at
-	}
-	return c, err
+	return s.newCursor(ms, mint, maxt, (*Cursor).pagesOfAny)
 }
 
-// retireesOf skips the pages whose series ended when none that matches was alive, such as all but one for a pod.
+// retireesOf is Retirees for the metric with some hash.
 func (s *Segment) retireesOf(metric uint32, ms []*labels.Matcher, mint, maxt int64) (Cursor, error) {
-	c, err := s.retireesBetween(pageKey(metric, mint, 0), pageKey(metric, math.MaxInt64, -1), ms, mint, maxt)
-	if err != nil {
-		return c, err
-	}
-	lives, err := c.narrow()
-	switch {
-	case err != nil || lives == AllTimes():
-		return c, err
-	case lives.MinT > lives.MaxT:
+	return s.newCursor(ms, mint, maxt, func(c *Cursor) (runs pageRuns, _ error) {
+		run, err := c.pagesOf(metric)
+		runs.add(run)
+		return runs, err
+	})
+}
+
+func (s *Segment) newCursor(ms []*labels.Matcher, mint, maxt int64, findPages func(*Cursor) (pageRuns, error)) (_ Cursor, err error) {
+	if !s.Retired.Overlaps(mint, maxt) {
 		return Cursor{}, nil
 	}
-	alive, err := s.retireesBetween(pageKey(metric, lives.MinT, 0), pageKey(metric, lives.MaxT, -1), ms, mint, maxt)
-	c.at = max(c.at, alive.at)
-	c.end = min(c.end, alive.end+1) // The next page's key is later, but not all its rows are.
+	defer s.guard(debug.SetPanicOnFault(true), &err)
+	c := Cursor{s: s, ms: ms, mint: mint, maxt: maxt}
+	runs, err := findPages(&c)
+	if err != nil {
+		return Cursor{}, err
+	}
+	c.setRuns(runs)
+	err = c.narrowByLists()
 	return c, err
 }
 
-func (s *Segment) retireesBetween(firstPage, endPage Key, ms []*labels.Matcher, mint, maxt int64) (c Cursor, err error) {
-	if !s.Retired.Overlaps(mint, maxt) {
-		return c, nil
-	}
-	defer s.guard(debug.SetPanicOnFault(true), &err)
-	c = Cursor{s: s, ms: ms, mint: mint, maxt: maxt, at: s.pages.search(firstPage), end: s.pages.search(endPage)}
-	return c, s.pages.verify(min(c.at, c.end)-1, max(c.at, c.end))
+func (c *Cursor) setRuns(runs pageRuns) {
+	c.runs = runs
+	c.left = runs.pages()
 }
 
-// narrow returns a range that holds the life of every wanted series, as far as the label index can tell that cheaply.
-func (c *Cursor) narrow() (lives Range, err error) {
-	lives = AllTimes()
-	pages := c.end - c.at
+// pagesOfAny is for a selector that names no metric.
+func (c *Cursor) pagesOfAny() (runs pageRuns, _ error) {
+	if id, ok := tenant.Within(c.ms); ok && id != tenant.Default && c.s.labels.blocks.len() > 0 {
+		return c.pagesByName()
+	}
+	lives, err := c.lives(c.s.pages.len())
+	if lives.MinT <= lives.MaxT {
+		runs.add(pageRun{0, c.s.pages.len()})
+	}
+	return runs, err
+}
+
+// pagesByName is for one that matches few metrics. It finds those in the label index.
+func (c *Cursor) pagesByName() (runs pageRuns, _ error) {
+	onName := slices.DeleteFunc(slices.Clone(c.ms), func(m *labels.Matcher) bool { return m.Name != NameLabel })
+	var metrics []uint32
+	if _, err := c.s.Values(NameLabel, onName, c.s.Retired, func(name string) { metrics = append(metrics, MetricHash(name)) }); err != nil {
+		return nil, err
+	}
+	slices.Sort(metrics)
+	for _, metric := range slices.Compact(metrics) {
+		run, err := c.pagesOf(metric)
+		if err != nil {
+			return nil, err
+		}
+		runs.add(run)
+	}
+	return runs, nil
+}
+
+// pagesOf skips a metric's pages whose series ended when none that matches was alive, such as all but one for a pod.
+func (c *Cursor) pagesOf(metric uint32) (pageRun, error) {
+	run, err := c.s.pagesBetween(pageKey(metric, c.mint, 0), pageKey(metric, math.MaxInt64, -1))
+	if err != nil {
+		return pageRun{}, err
+	}
+	lives, err := c.lives(run.to - run.from)
+	switch {
+	case err != nil || lives.MinT > lives.MaxT:
+		return pageRun{}, err
+	case lives == AllTimes():
+		return run, nil
+	}
+	alive, err := c.s.pagesBetween(pageKey(metric, lives.MinT, 0), pageKey(metric, lives.MaxT, -1))
+	return pageRun{max(run.from, alive.from), min(run.to, alive.to+1)}, err // The next page's key is later, but not all its rows are.
+}
+
+func (s *Segment) pagesBetween(first, end Key) (pageRun, error) {
+	r := pageRun{s.pages.search(first), s.pages.search(end)}
+	return r, cmp.Or(s.pages.verify(r.from-1, r.from), s.pages.verify(r.to-1, r.to))
+}
+
+// lives returns a range that holds the life of every wanted series, as far as the label index can tell that more cheaply than
+// so many pages are to read.
+func (c *Cursor) lives(pages int) (Range, error) {
+	lives := AllTimes()
 	if pages < 2 || c.s.labels.blocks.len() == 0 {
 		return lives, nil
 	}
-	defer c.s.guard(debug.SetPanicOnFault(true), &err)
 	for _, m := range c.ms {
-		values := m.SetMatches()
-		if m.Type == labels.MatchEqual && m.Name != NameLabel {
-			values = []string{m.Value}
+		if m.Type == labels.MatchEqual && m.Name == NameLabel {
+			continue
 		}
-		listsValues := len(values) > 0 && m.Type != labels.MatchNotRegexp && !slices.Contains(values, "")
-		if !listsValues || len(values) >= pages {
+		o := pattern.OutlineOf(m)
+		if !o.Listed || o.Negated || len(o.Values) >= pages || o.Values[0] == "" {
 			continue
 		}
 		hull := NoTimes()
-		for _, value := range values {
+		for _, value := range o.Values {
 			r, err := c.s.livesOf(labels.Label{Name: m.Name, Value: value}, Range{c.mint, c.maxt})
 			if err != nil {
 				return lives, err
@@ -95,19 +136,28 @@ func (c *Cursor) narrow() (lives Range, err error) {
 			hull.widen(r.MinT, r.MaxT)
 		}
 		lives = Range{max(lives.MinT, hull.MinT), min(lives.MaxT, hull.MaxT)}
+		if lives.MinT > lives.MaxT {
+			break
+		}
 	}
 	return lives, nil
 }
 
 // Left is the most series that are still to come.
-func (c *Cursor) Left() int { return (max(c.end-c.at, 0) + c.laterPages) * pageRows }
+func (c *Cursor) Left() int { return c.left * pageRows }
 
 // Step reads the next page into p, of which there must be one, and calls visit if any of its series are wanted.
 func (c *Cursor) Step(p *Page, visit func()) (err error) {
-	s, i := c.s, c.at
-	c.at++
-	c.skipGap()
+	s, i := c.s, c.runs[0].from
+	c.runs[0].from++
+	if c.runs[0].from == c.runs[0].to {
+		c.runs = c.runs[1:]
+	}
+	c.left--
 	defer s.guard(debug.SetPanicOnFault(true), &err)
+	if err := s.pages.verify(i, i); err != nil {
+		return err
+	}
 	body, err := s.body(&s.pages, i)
 	if err != nil || !mayMatch(body, c.ms) {
 		return err

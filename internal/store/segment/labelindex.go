@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"math"
 	"runtime/debug"
 	"slices"
@@ -90,43 +91,54 @@ func hullOfLives(encoded []byte, within Range) Range {
 	return hull
 }
 
-// livesByLabel returns the lives of each value of each label. It is quickest if siblings are neighbours.
-func livesByLabel(rows []Entry) map[string]map[string]*lives {
-	all := map[string]map[string]*lives{}
-	livesOf := func(label, value string) *lives {
+// presence is when, and on which pages, a catalog has one value of a label.
+type presence struct {
+	lives lives
+	pages pageRuns
+}
+
+// presenceByLabel takes the rows of a catalog in their order. It is quickest if siblings are neighbours.
+func presenceByLabel(rows []Entry) (all map[string]map[string]*presence, pages int) {
+	all = map[string]map[string]*presence{}
+	presenceOf := func(label, value string) *presence {
 		if all[label] == nil {
-			all[label] = map[string]*lives{}
+			all[label] = map[string]*presence{}
 		}
-		l := all[label][value]
-		if l == nil {
-			l = new(lives)
-			all[label][value] = l
+		p := all[label][value]
+		if p == nil {
+			p = new(presence)
+			all[label][value] = p
 		}
-		return l
+		return p
 	}
 	type known struct {
 		labels.Label
-		ofName, ofValue *lives
+		ofName, ofValue *presence
 	}
 	var previous []known // by position, in the row before
-	for _, row := range rows {
-		i := 0
+	for pageEnd, n := 0, 0; n < len(rows); n++ {
+		if n == pageEnd {
+			pageEnd += firstPageLen(rows[n:])
+			pages++
+		}
+		row, i := &rows[n], 0
 		row.Labels.Range(func(l labels.Label) {
 			if i == len(previous) {
 				previous = append(previous, known{})
 			}
 			k := &previous[i]
 			if k.ofName == nil || k.Name != l.Name {
-				*k = known{l, livesOf(LabelNames, l.Name), livesOf(l.Name, l.Value)}
+				*k = known{l, presenceOf(LabelNames, l.Name), presenceOf(l.Name, l.Value)}
 			} else if k.Value != l.Value {
-				*k = known{l, k.ofName, livesOf(l.Name, l.Value)}
+				*k = known{l, k.ofName, presenceOf(l.Name, l.Value)}
 			}
-			k.ofName.add(row.Range)
-			k.ofValue.add(row.Range)
+			k.ofName.lives.add(row.Range)
+			k.ofValue.lives.add(row.Range)
+			k.ofValue.pages.add(pageRun{pages - 1, pages})
 			i++
 		})
 	}
-	return all
+	return all, pages
 }
 
 type hashedText struct {
@@ -161,7 +173,14 @@ func digestOf(texts []hashedText) (d Digest) {
 
 // addLabelIndex returns the value of labelIndexField. It writes no index if the hashes of two labels' names collide.
 func (w *Writer) addLabelIndex(rows []Entry) (section []byte) {
-	all := livesByLabel(rows)
+	all, pages := presenceByLabel(rows)
+	ofLists := map[string]bool{}
+	for _, label := range slices.Collect(maps.Keys(all)) {
+		if pages >= leastListedPages && label != LabelNames {
+			ofLists[pagesLabel(label)] = true
+			all[pagesLabel(label)] = all[label]
+		}
+	}
 	names := byHash(all)
 	for i := 1; i < len(names); i++ {
 		if names[i].hash == names[i-1].hash {
@@ -175,9 +194,17 @@ func (w *Writer) addLabelIndex(rows []Entry) (section []byte) {
 			body = wire.AppendString(body[:0], name.text)
 			k := Key{Hi: name.hash}
 			for more := true; more; {
-				encoded = all[name.text][values[0].text].append(encoded[:0])
-				body = wire.AppendBytes(wire.AppendString(body, values[0].text), encoded)
-				k.Lo = values[0].hash
+				value := values[0]
+				if p := all[name.text][value.text]; ofLists[name.text] {
+					tag := tagOf(value.hash)
+					body = wire.AppendBytes(body, tag[:])
+					encoded = p.pages.append(encoded[:0])
+				} else {
+					body = wire.AppendString(body, value.text)
+					encoded = p.lives.append(encoded[:0])
+				}
+				body = wire.AppendBytes(body, encoded)
+				k.Lo = value.hash
 				values = values[1:]
 				more = len(values) > 0 && (len(body) < labelBlockBytes || values[0].hash == k.Lo)
 			}
@@ -206,6 +233,21 @@ func (s *Segment) openLabelIndex(section []byte) error {
 	file.Take(int(at))
 	s.labels.blocks = readTable(&file, blocks)
 	return cmp.Or(in.Err(), file.Err())
+}
+
+// blocksOf returns the blocks that have a label's values.
+func (s *Segment) blocksOf(label string) (from, to int, _ error) {
+	t := &s.labels.blocks
+	hash := xxh3.HashString(label)
+	from = t.search(Key{Hi: hash})
+	to = t.search(Key{hash, math.MaxUint64})
+	if to < t.len() && t.key(to).Hi == hash { // A value has the highest hash of all.
+		to++
+	}
+	if to < from {
+		return 0, 0, block.ErrCorrupt
+	}
+	return from, to, cmp.Or(t.verify(from-1, from), t.verify(to-1, to))
 }
 
 // eachValue visits the values in the blocks from one to before another that are a label's.
@@ -254,14 +296,9 @@ func (s *Segment) Values(label string, ms []*labels.Matcher, in Range, visit fun
 		return false, s.scan(ms, in.MinT, in.MaxT, func(p *Page) { p.eachValue(label, visit) })
 	}
 	defer s.guard(debug.SetPanicOnFault(true), &err)
-	hash := xxh3.HashString(label)
-	from := s.labels.blocks.search(Key{Hi: hash})
-	to := s.labels.blocks.search(Key{hash, math.MaxUint64})
-	if to < s.labels.blocks.len() && s.labels.blocks.key(to).Hi == hash { // A value has the highest hash of all.
-		to++
-	}
-	if to < from {
-		return false, block.ErrCorrupt
+	from, to, err := s.blocksOf(label)
+	if err != nil {
+		return false, err
 	}
 	complete = true
 	err = s.eachValue(label, from, to, func(value string, lives []byte) {

@@ -3,7 +3,6 @@ package segment
 import (
 	"math"
 	"runtime/debug"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -40,23 +39,20 @@ func (s *Segment) Siblings(k Key, ms []*labels.Matcher, in Range, wanted func(Ke
 	if err != nil || c.Left() == 0 {
 		return err
 	}
-	var pages []uint32
-	if c.end-c.at > fewPages {
+	if c.left > fewPages {
 		bySource, err := s.pagesBySource(k.Metric())
 		if err != nil {
 			return err
 		}
-		pages = bySource[k.Scrape()]
-		skipped, _ := slices.BinarySearch(pages, uint32(c.at))
-		pages = pages[skipped:]
-	} else {
-		for i := c.at; i < c.end; i++ {
-			pages = append(pages, uint32(i))
+		var runs pageRuns
+		for _, page := range bySource[k.Scrape()] {
+			if c.runs.has(int(page)) {
+				runs.add(pageRun{int(page), int(page) + 1})
+			}
 		}
+		c.setRuns(runs)
 	}
-	p := new(Page)
-	for _, i := range pages {
-		c.at = int(i)
+	for p := new(Page); c.left > 0; {
 		err := c.Step(p, func() {
 			for _, row := range p.rows {
 				if key, _ := p.Life(row); key.Source() == k.Source() && wanted(key) {
@@ -79,7 +75,7 @@ func (s *Segment) pagesBySource(metric uint32) (map[uint16][]uint32, error) {
 	bySource := map[uint16][]uint32{}
 	c, err := s.retireesOf(metric, nil, math.MinInt64, math.MaxInt64)
 	for p := new(Page); err == nil && c.Left() > 0; {
-		page := uint32(c.at)
+		page := uint32(c.runs[0].from)
 		err = c.Step(p, func() {
 			for _, row := range p.rows {
 				key, _ := p.Life(row)
