@@ -113,9 +113,9 @@ type Engine struct {
 	leastPatched   int64
 	leastGain      int64 // for which a join is sent to the shards
 
-	answers, cacheUses, evaluations, shed *prometheus.CounterVec
-	sharedRounds, overtaken, patches      prometheus.Counter
-	queued, slices, sentJoins             prometheus.Counter
+	answers, cacheUses, evaluations, shed    *prometheus.CounterVec
+	sharedRounds, overtaken, patches         prometheus.Counter
+	queued, slices, sentJoins, narrowedJoins prometheus.Counter
 }
 
 // New returns an Engine.
@@ -196,6 +196,9 @@ func (e *Engine) register(f promauto.Factory) {
 	})
 	e.queued = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_queued_queries_total", Help: "Queries that took turns because they did not fit in memory, alone or beside others.",
+	})
+	e.narrowedJoins = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_narrowed_joins_total", Help: "Joins whose large side was read only for the keys of the small one.",
 	})
 	e.sentJoins = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_shard_joins_total", Help: "Joins whose info side was sent to the shards.",

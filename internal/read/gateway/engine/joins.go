@@ -27,6 +27,9 @@ const (
 func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) (err error) {
 	var infos, others []int
 	p.windows = make([]*partial.Window, len(r.reads))
+	if r.narrowing != nil {
+		return r.readNarrowed(ctx, p, r.narrowing)
+	}
 	joins := slices.DeleteFunc(slices.Clone(r.q.Joins), func(j split.Join) bool { return !r.pays(j, r.reads[j.Info].Grid.N) })
 	for i := range r.reads {
 		r.reads[i].Join = nil
@@ -57,12 +60,21 @@ func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) (err error) {
 	if err := r.readSome(ctx, p, others, old); err != nil {
 		return err
 	}
+	for i := range r.reads {
+		r.reads[i].Join = nil
+	}
+	return r.judgeRounds(p)
+}
+
+// judgeRounds extends the read rule to answers that come from two rounds.
+func (r *run) judgeRounds(p *pass) error {
 	evidence := make([]gather.Evidence, len(p.answers))
 	for i := range p.answers {
-		evidence[i], r.reads[i].Join = p.answers[i].Evidence, nil
+		evidence[i] = p.answers[i].Evidence
 	}
 	if _, broken := gather.Judge(p.version, evidence); len(broken) > 0 {
 		r.unjoined = true // A shard of one round lacks the version of a summary that answered in the other.
+		r.narrowing = nil
 		return newSources
 	}
 	return nil

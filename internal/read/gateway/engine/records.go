@@ -54,7 +54,8 @@ type record struct {
 type leafRecord struct {
 	lastHit    atomic.Int64  // when a summary last answered, in milliseconds
 	lastSource atomic.Uint64 // the summary of the last answer, or 0
-	size       atomic.Int64  // the series that it last read; only for a query with joins
+	size       atomic.Int64  // the series that it last read
+	narrowed   atomic.Int64  // those that it last read for the keys of another side
 	windows    servedWindows
 }
 

@@ -45,6 +45,8 @@ type run struct {
 	reads []gather.Read // with Cover set for want
 	tried int           // the steps of the last evaluation
 
+	narrowing *split.Narrowing // or nil
+
 	lenient  bool        // the raw samples are not read, so the warning about conflicting counter resets is looked for apart
 	unjoined bool        // no join is sent to the shards
 	reuse    *cacheReuse // for the next attempt, if the last took too much from the cache
@@ -83,6 +85,8 @@ type pass struct {
 	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join
 	raw     *rawStorage
 
+	narrowed *split.Narrowing // nil if every leaf was read whole
+
 	cancellation *partial.Cancellation // of the sums above the leaves; nil if it cannot matter
 
 	madeLabels int // the most bytes of labels that the query makes for one series of a count_values
@@ -96,7 +100,7 @@ func (p *pass) patched() bool { return slices.ContainsFunc(p.windows, (*partial.
 func (p *pass) result(part int) split.Outcome { return &p.answers[part].Result }
 
 func (r *run) cacheable() bool {
-	if r.req.reachesExpired {
+	if r.req.reachesExpired || r.narrowing != nil {
 		return false
 	}
 	return !r.req.Exact && !r.lenient && !r.e.cfg.NoCache && r.q.kept && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps
@@ -164,6 +168,8 @@ func (r *run) begin(ctx context.Context) (err error) {
 		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.e.onNodes(r.now))
 		rd.HadSummary = r.hadSummary(i)
 	}
+	r.narrowing = nil
+	r.narrowing = r.chooseNarrowing()
 	return nil
 }
 
@@ -386,10 +392,12 @@ func (r *run) describe(p *pass) {
 		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Bands: a.Result.Bands, Series: a.Series, Groups: int64(a.Result.Len())}
 		// A summary has the groups from before a join, which are at least one for each key.
 		p.Sources[i].Groups = max(p.Sources[i].Groups, int64(p.keys[i]))
-		if len(r.q.Joins) > 0 && r.reads[i].Grid.N > 0 {
+		if p.narrowed != nil && p.narrowed.Part == i {
+			r.q.leaves[i].narrowed.Store(a.Series)
+			p.Sources[i].Series, _ = r.sizeOf(i) // A summary would hold the whole leaf.
+			p.Sources[i].Groups = max(p.Sources[i].Series*p.Sources[i].Groups/max(a.Series, 1), 1)
+		} else if r.reads[i].Grid.N > 0 {
 			r.q.leaves[i].size.Store(max(a.Series, 1))
-		}
-		if r.reads[i].Grid.N > 0 {
 			r.e.breadths.note(part.Leaf, a.Series)
 		}
 		p.Sources[i].Window = p.windows[i]

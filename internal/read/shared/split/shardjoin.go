@@ -20,10 +20,7 @@ func (q *Query) shardJoins(single []Join) (all []Join) {
 			all = append(all, j)
 		}
 	}
-	uses := make([]int, len(q.Parts))
-	for _, i := range q.standIns {
-		uses[i]++
-	}
+	uses := q.countUses()
 	return slices.DeleteFunc(all, func(j Join) bool {
 		own := map[int]int{j.Info: len(j.Parts)}
 		for _, i := range j.Parts {

@@ -56,6 +56,8 @@ type Query struct {
 	Parameters []Parameter
 	// Joins are those that the shards can do.
 	Joins []Join
+	// Narrowings are the ways in which one leaf can tell which series of another are needed.
+	Narrowings []Narrowing
 	// Pinned is set if the query has an @ modifier.
 	Pinned bool
 	// HasSubquery is set if it has one, in a leaf or above.
@@ -154,6 +156,7 @@ func (m Mode) SplitFor(tenants tenant.Scope, p parser.Parser, text string, t Tim
 	q.Above = s.rewrite(expr, nil, t.Step > 0) // Rules and alerts send instants, and store or act on what they get.
 	q.Joins, q.Sites = q.shardJoins(s.joins), s.sites()
 	q.findUses()
+	q.findNarrowings()
 	q.findLimits()
 	if q.NeedsSamples {
 		q.Parameters = parameters(p, text)

@@ -8,12 +8,18 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
-// findUses sets the Use of each Part that has one.
-func (q *Query) findUses() {
+// countUses returns how many stand-ins each Part has.
+func (q *Query) countUses() []int {
 	uses := make([]int, len(q.Parts))
 	for _, i := range q.standIns {
 		uses[i]++
 	}
+	return uses
+}
+
+// findUses sets the Use of each Part that has one.
+func (q *Query) findUses() {
+	uses := q.countUses()
 	set := func(operand parser.Expr, use leaf.Use) {
 		if i, ok := q.PartOf(unparen(operand)); ok && uses[i] == 1 && use.Fits(q.Parts[i].Leaf) && q.Parts[i].Leaf.GroupsBySource() {
 			q.Parts[i].Use = use
