@@ -9,7 +9,6 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/tenant"
 )
 
 // collided is the ref of a series whose key another has. Its samples are refused.
@@ -123,11 +122,7 @@ func (sh *Shard) beginSeries(s *life, d *definition, first int64) (slot uint32) 
 	s.metric = sh.live.metricNamed(d.name)
 	slot = sh.add(s, d, noSlot, first)
 	sh.live.metrics[s.metric].Add(slot)
-	if len(sh.nameless.indexes) > 0 {
-		if all := sh.nameless.indexes[tenant.OfSeries(d.labels())]; all != nil {
-			all.Add(slot)
-		}
-	}
+	sh.nameless.add(sh.live.metrics[s.metric].name, slot)
 	return slot
 }
 

@@ -15,5 +15,8 @@ func (sh *Shard) EachSlot(visit func(Vitals)) {
 // Work counts the values and rows that sel has looked at, in indexes and in catalogs.
 func (sel *Selection) Work() int { return sel.trials.Work + sel.read.rows }
 
+// Work counts the values, rows and series that l has looked at in memory.
+func (l *Listing) Work() int { return l.trials.Work }
+
 // Sieves reports whether sel builds the labels of series to match them.
 func (sel *Selection) Sieves() bool { return sel.sieve != nil }

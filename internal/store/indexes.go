@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -12,7 +11,6 @@ import (
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/tenant"
 )
 
 // liveSource is the index.Source of the live series.
@@ -64,45 +62,3 @@ func (st *state) selectLatestFirst(m *metric, ms []*labels.Matcher) []uint32 {
 
 func onName(m *labels.Matcher) bool    { return m.Name == segment.NameLabel }
 func notOnName(m *labels.Matcher) bool { return !onName(m) }
-
-// nameless indexes all the live series that a tenant has on a shard, as if they were one metric. An index is built by the first
-// query that says nothing of names, and dropped at each sweep and whenever series retire, so a shard that gets no such queries pays nothing.
-type nameless struct {
-	build   sync.Mutex // readers share the shard's lock, and one of them builds
-	indexes map[tenant.ID]*metric
-}
-
-// eachIndex visits indexes that together hold every series that can match, and gives the matchers that are left to test.
-// The caller holds mu.
-func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
-	id, rest, bounded := cutBoundary(ms)
-	switch {
-	case slices.ContainsFunc(rest, onName):
-		sh.live.eachMetric(ms, visit)
-	case !bounded:
-		for id := range sh.live.byTenant {
-			visit(sh.namelessOf(id), rest)
-		}
-	case sh.live.byTenant[id] != nil:
-		visit(sh.namelessOf(id), rest)
-	}
-}
-
-// namelessOf needs mu.
-func (sh *Shard) namelessOf(id tenant.ID) *metric {
-	sh.nameless.build.Lock()
-	defer sh.nameless.build.Unlock()
-	if all := sh.nameless.indexes[id]; all != nil {
-		return all
-	}
-	var slots [][]uint32
-	for _, m := range sh.live.metricsOf(id) {
-		slots = append(slots, m.Slots)
-	}
-	if sh.nameless.indexes == nil {
-		sh.nameless.indexes = map[tenant.ID]*metric{}
-	}
-	all := &metric{Metric: index.Metric{Slots: slices.Concat(slots...)}, typed: true}
-	sh.nameless.indexes[id] = all
-	return all
-}

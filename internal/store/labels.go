@@ -23,6 +23,7 @@ type Listing struct {
 	shapes   map[string]bool // the sets of names that are in found
 	catalogs map[listedCatalog]bool
 	bytes    int
+	seen     index.Seen
 	trials   index.Trials // of the shard that is being listed
 	// allLive adds the live series that have no sample in the range.
 	allLive bool
@@ -183,6 +184,12 @@ func (sh *Shard) listLive(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
 				l.add(m.name)
 			}
 		})
+		return
+	}
+	if _, rest, _ := cutBoundary(ms); len(rest) == 0 {
+		for _, id := range sh.tenantsOf(ms) {
+			sh.listTenant(l, id, overlaps)
+		}
 		return
 	}
 	sh.eachIndex(ms, func(m *metric, rest []*labels.Matcher) {

@@ -17,7 +17,7 @@ import (
 
 // limboIndexes has an index for the retirees of each metric that a query has named, and one of them all if a query has named
 // none. After a rollout they can be as many as the live series, and to test one takes several waits for memory. They are
-// dropped whenever limbo gains series or is flushed.
+// dropped when limbo is flushed.
 type limboIndexes struct {
 	build    sync.Mutex // readers share the shard's lock
 	byMetric map[uint64]*limboIndex
@@ -32,6 +32,15 @@ func (xs *limboIndexes) drop() {
 	xs.returns = false
 }
 
+// add notes a series that has retired.
+func (xs *limboIndexes) add(r *retiree) {
+	for _, metric := range [...]uint64{uint64(r.key.Metric()), allMetrics} {
+		if x := xs.byMetric[metric]; x != nil {
+			x.fresh = append(x.fresh, r)
+		}
+	}
+}
+
 // leaveLimbo is for a series that comes back to life, or is new.
 func (sh *Shard) leaveLimbo(key segment.Key) {
 	if peers := sh.limbo[key.Metric()]; peers[key] != nil {
@@ -43,7 +52,22 @@ func (sh *Shard) leaveLimbo(key segment.Key) {
 // limboIndex is an index in which each series is a strip and a base of its own. All three are numbered by its place in all.
 type limboIndex struct {
 	index.Metric
-	all []*retiree // by compareRetirees, without the streams
+	all   []*retiree // without the streams; those that came together are by compareRetirees
+	fresh []*retiree // that are to follow
+}
+
+// absorb indexes the fresh series.
+func (x *limboIndex) absorb() {
+	if len(x.fresh) == 0 {
+		return
+	}
+	fresh := slices.DeleteFunc(x.fresh, func(r *retiree) bool { return r.is(aStream) })
+	x.fresh = nil
+	slices.SortFunc(fresh, compareRetirees)
+	for _, r := range fresh {
+		x.Add(uint32(len(x.all)))
+		x.all = append(x.all, r)
+	}
 }
 
 func (x *limboIndex) Members(dst []index.Member, slots []uint32) []index.Member {
@@ -97,19 +121,16 @@ func (sh *Shard) limboOf(ms []*labels.Matcher) *limboIndex {
 	xs.build.Lock()
 	defer xs.build.Unlock()
 	if x := xs.byMetric[metric]; x != nil {
+		x.absorb()
 		return x
 	}
 	x := new(limboIndex)
 	for hash, peers := range sh.limbo {
 		if metric == allMetrics || metric == uint64(hash) {
-			x.all = slices.AppendSeq(slices.Grow(x.all, len(peers)), maps.Values(peers))
+			x.fresh = slices.AppendSeq(slices.Grow(x.fresh, len(peers)), maps.Values(peers))
 		}
 	}
-	x.all = slices.DeleteFunc(x.all, func(r *retiree) bool { return r.is(aStream) })
-	slices.SortFunc(x.all, compareRetirees)
-	for slot := range uint32(len(x.all)) {
-		x.Add(slot)
-	}
+	x.absorb()
 	if xs.byMetric == nil {
 		xs.byMetric = map[uint64]*limboIndex{}
 	}

@@ -55,7 +55,7 @@ func (sh *Shard) divide(ms []*labels.Matcher) (indexed, sieved []*labels.Matcher
 	left := int64(quickWork)
 	for _, m := range ms {
 		if isPattern(m) && onName(m) {
-			left -= sh.workOnNames(m, indexed)
+			left -= sh.workOnNames(m, ms)
 			if isSlow(m) || left < 0 {
 				sieved = append(sieved, m)
 				continue
@@ -77,11 +77,18 @@ func isPattern(m *labels.Matcher) bool {
 
 func isSlow(m *labels.Matcher) bool { return isPattern(m) && pattern.OutlineOf(m).Slow() }
 
-// workOnNames returns the steps that a pattern takes on the names of the live metrics that pass some other matchers.
-func (sh *Shard) workOnNames(m *labels.Matcher, others []*labels.Matcher) (work int64) {
+// workOnNames returns the steps that a pattern takes on the names of the live metrics that a selector may be for.
+func (sh *Shard) workOnNames(m *labels.Matcher, ms []*labels.Matcher) (work int64) {
 	cost := pattern.OutlineOf(m).Cost
+	if name, isFixed := segment.MetricOf(ms); isFixed || cost.PerValue == 0 {
+		return cost.Work(1, len(name))
+	}
 	sh.reading(func() {
-		sh.live.eachMetric(others, func(m *metric, _ []*labels.Matcher) { work += cost.Work(1, len(m.name)) })
+		for _, id := range sh.tenantsOf(ms) {
+			for _, m := range sh.live.metricsOf(id) {
+				work += cost.Work(1, len(m.name))
+			}
+		}
 	})
 	return work
 }

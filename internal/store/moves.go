@@ -53,7 +53,6 @@ func (sh *Shard) cull(series []uint32) {
 		}
 	}
 	sh.culls++
-	sh.nameless.indexes = nil
 	sh.retireAll(slots)
 }
 

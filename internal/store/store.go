@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -85,6 +86,7 @@ type Store struct {
 	shards                   atomic.Int64 // len(open)
 	exemplarBudget           *exemplars.Budget
 	findings                 findings
+	labelSeed                maphash.Seed // of each index.Strips
 	dictionaries             labelpool.Dictionaries
 
 	tier        *remote.Tier
@@ -111,6 +113,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64),
 	}
+	s.labelSeed = maphash.MakeSeed()
 	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)
 	s.exemplarBudget = exemplars.NewBudget(opts.MaxExemplarBytes, s.exemplarKeepers)
 	if opts.SyncDir != nil {

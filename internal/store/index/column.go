@@ -36,7 +36,7 @@ func borrow(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p))
 type column struct {
 	dictionary
 	key   Key
-	idle  int // removals since a query last used it
+	idle  int // sweeps since a query last used it
 	order sortedCodes
 
 	bases postings // parallel to the table's rows

@@ -48,7 +48,7 @@ type Member struct {
 }
 
 // Metric is a set of series, named by their slots, in the order that they were added. The zero value is empty. Methods that
-// take a Source may run in parallel with each other, but not with Add, Remove or Reset.
+// take a Source may run in parallel with each other, but not with Add, Remove, Age or Reset.
 type Metric struct {
 	Slots []uint32
 
@@ -61,7 +61,7 @@ func (m *Metric) Add(slot uint32) {
 	m.Slots = append(grow(m.Slots, 1), slot)
 }
 
-// Remove drops the series for which gone is true. It also drops what no query has used since the last two removals.
+// Remove drops the series for which gone is true.
 func (m *Metric) Remove(gone func(slot uint32) bool) {
 	if !slices.ContainsFunc(m.Slots, gone) {
 		return
@@ -72,11 +72,16 @@ func (m *Metric) Remove(gone func(slot uint32) bool) {
 				t.indexed--
 			}
 		}
-		if !t.age() {
-			m.table = nil
-		}
+		t.outdated = true
 	}
 	m.Slots = slices.Clone(slices.DeleteFunc(m.Slots, gone))
+}
+
+// Age counts a sweep, and drops what no query has used for half an hour of those.
+func (m *Metric) Age() {
+	if m.table != nil && !m.table.age() {
+		m.table = nil
+	}
 }
 
 // Reset forgets all that a Source has said.

@@ -95,6 +95,9 @@ func TestTheIndexAgreesWithPrometheusWhileSeriesComeAndGo(t *testing.T) {
 				}
 				m.Remove(func(slot uint32) bool { return !s.Live(s.members[slot].Strip).Has(int(s.members[slot].Lane)) })
 			}
+			if round%3 == 0 {
+				m.Age()
+			}
 			var ms []*labels.Matcher
 			for range rng.IntN(4) {
 				ms = append(ms, labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), name(), value()+[]string{"", "", ".*", "|7", ".+", "[0-3].*|a"}[rng.IntN(6)]))

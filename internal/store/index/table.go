@@ -71,17 +71,16 @@ type table struct {
 	indexed    int    // so many of the metric's slots are in rows
 	lastSerial uint32 // no strip in rows has a higher one
 	outdated   bool   // rows may have lanes that have been removed
-	idle       int    // removals since a query last used it
+	idle       int    // sweeps since a query last used it
 }
 
 func newTable() *table {
 	return &table{patterns: patterns{starts: []uint32{0, 0}}, spans: make([]span, 1)}
 }
 
-// age follows a removal, and reports whether the table is worth keeping.
+// age follows a sweep, and reports whether the table is worth keeping.
 func (t *table) age() bool {
-	const maxIdle = 2
-	t.outdated = true
+	const maxIdle = 6
 	t.columns = slices.DeleteFunc(t.columns, func(c *column) bool {
 		c.idle++
 		return c.idle >= maxIdle

@@ -1,0 +1,278 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/pattern"
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/labelpool"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// A selector that names no metric, such as {pod="p"}, finds its strips in an index.Strips of all its tenant's live series. Those
+// few are then indexed for that one read. The same index lists a label's values, or the labels' names.
+//
+// A selector with no narrow equality, such as {job!=""}, gets an index of all the series as if they were one metric. That takes
+// several times the memory, and lasts only until the next sweep or retirement.
+
+const (
+	// namelessKeys bounds the labels that are indexed for one tenant.
+	namelessKeys = 12
+	// namelessSweeps is how long such an index lasts unused: six hours.
+	namelessSweeps = 72
+	// fewStrips are not worth building another label's index.
+	fewStrips = 256
+	// fewMetrics are quicker to go through by their names.
+	fewMetrics = 32
+)
+
+// nameless has those indexes by tenant. Readers share the shard's lock, and the first after a write brings them up to date.
+type nameless struct {
+	build    sync.Mutex
+	byTenant map[tenant.ID]*tenantIndexes
+}
+
+type tenantIndexes struct {
+	id     tenant.ID
+	keys   []keyIndex // the most recently used last
+	series int        // about how many are live
+	fresh  []uint32   // the slots that keys have yet to be given
+	all    *metric    // or nil
+}
+
+type keyIndex struct {
+	*index.Strips
+	idle int // sweeps since it was used
+}
+
+// add notes a new series.
+func (n *nameless) add(metric string, slot uint32) {
+	if len(n.byTenant) == 0 {
+		return
+	}
+	x := n.byTenant[tenant.OfMetric(metric)]
+	if x == nil {
+		return
+	}
+	if x.all != nil {
+		x.all.Add(slot)
+	}
+	if len(x.keys) > 0 {
+		x.fresh = append(x.fresh, slot)
+	}
+}
+
+// dropWide is for when series have retired, or their labels have moved.
+func (n *nameless) dropWide() {
+	for _, x := range n.byTenant {
+		x.all = nil
+	}
+}
+
+// ageIndexes follows a sweep. It drops the indexes that nobody has used for a while, and those that would take longer to bring up
+// to date than to build.
+func (sh *Shard) ageIndexes() {
+	for _, m := range sh.live.metrics {
+		m.Age()
+	}
+	for id, x := range sh.nameless.byTenant {
+		x.all = nil
+		for i := range x.keys {
+			x.keys[i].idle++
+			x.keys[i].Purge(sh.indexSource())
+		}
+		x.keys = slices.DeleteFunc(x.keys, func(k keyIndex) bool { return k.idle >= namelessSweeps })
+		x.series = 0
+		for _, m := range sh.live.metricsOf(id) {
+			x.series += len(m.Slots)
+		}
+		if len(x.keys) == 0 || len(x.fresh) >= x.series {
+			delete(sh.nameless.byTenant, id)
+		}
+	}
+}
+
+// eachIndex visits indexes that together hold every series that can match, and gives the matchers that are left to test.
+// The caller holds mu.
+func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
+	_, rest, isBounded := cutBoundary(ms)
+	hasName := slices.ContainsFunc(rest, onName)
+	if hasName && (!isBounded || len(sh.live.metrics) <= fewMetrics || slices.ContainsFunc(rest, listsNames)) {
+		sh.live.eachMetric(ms, visit)
+		return
+	}
+	for _, id := range sh.tenantsOf(ms) {
+		few, isNarrow := sh.narrowIndex(id, rest)
+		switch {
+		case isNarrow && few == nil:
+		case isNarrow:
+			visit(few, rest)
+		case hasName:
+			sh.live.eachMetric(ms, visit)
+		default:
+			visit(sh.wideIndex(id), rest)
+		}
+	}
+}
+
+func listsNames(m *labels.Matcher) bool { return onName(m) && demandedValues(m) != nil }
+
+// demandedValues returns the values of which a matcher demands one, or nil.
+func demandedValues(m *labels.Matcher) []string {
+	if o := pattern.OutlineOf(m); o.Listed && !o.Negated && len(o.Values) > 0 && o.Values[0] != "" {
+		return o.Values
+	}
+	return nil
+}
+
+// tenantsOf returns the tenants with live series that a selector may be for. The caller holds mu.
+func (sh *Shard) tenantsOf(ms []*labels.Matcher) (ids []tenant.ID) {
+	if id, _, ok := cutBoundary(ms); ok {
+		if sh.live.byTenant[id] == nil {
+			return nil
+		}
+		return []tenant.ID{id}
+	}
+	for id := range sh.live.byTenant {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// indexesOfLocked needs mu and nameless.build.
+func (sh *Shard) indexesOfLocked(id tenant.ID) *tenantIndexes {
+	x := sh.nameless.byTenant[id]
+	if x == nil {
+		if sh.nameless.byTenant == nil {
+			sh.nameless.byTenant = map[tenant.ID]*tenantIndexes{}
+		}
+		x = &tenantIndexes{id: id}
+		sh.nameless.byTenant[id] = x
+	}
+	if len(x.fresh) > 0 {
+		fresh := slices.DeleteFunc(x.fresh, func(slot uint32) bool { return !sh.isSeriesOf(id, slot) })
+		keys := x.keys
+		x.keys = nil // A panic must leave none that lacks series.
+		for _, k := range keys {
+			k.Add(fresh, sh.indexSource())
+		}
+		x.keys = keys
+		x.series += len(fresh)
+		x.fresh = nil
+	}
+	return x
+}
+
+// isSeriesOf reports whether a slot, which may have been given away, has a series of a tenant.
+func (sh *Shard) isSeriesOf(id tenant.ID, slot uint32) bool {
+	s := sh.live.inSlot(slot)
+	return s != nil && !s.is(aStream) && tenant.OfMetric(sh.live.metrics[sh.live.metricAt(s, slot)].name) == id
+}
+
+func (x *tenantIndexes) find(key index.Key) int {
+	return slices.IndexFunc(x.keys, func(k keyIndex) bool { return k.Key == key })
+}
+
+// stripsByLocked returns the index of a key, which it builds if there is none. The caller holds mu and nameless.build.
+func (sh *Shard) stripsByLocked(x *tenantIndexes, key index.Key) *index.Strips {
+	var strips *index.Strips
+	if i := x.find(key); i >= 0 {
+		strips = x.keys[i].Strips
+		x.keys = slices.Delete(x.keys, i, i+1)
+	} else {
+		strips = index.NewStrips(key, sh.store.labelSeed)
+		slots := sh.slotsOf(x.id)
+		strips.Add(slots, sh.indexSource())
+		x.series = len(slots)
+	}
+	if len(x.keys) == namelessKeys {
+		x.keys = slices.Delete(x.keys, 0, 1)
+	}
+	x.keys = append(x.keys, keyIndex{Strips: strips})
+	return strips
+}
+
+func (sh *Shard) slotsOf(id tenant.ID) []uint32 {
+	var slots [][]uint32
+	for _, m := range sh.live.metricsOf(id) {
+		slots = append(slots, m.Slots)
+	}
+	return slices.Concat(slots...)
+}
+
+// narrowIndex returns an index of a few series, among which are all of a tenant's that match, or nil if none does. It returns false
+// if no matcher leaves only a few. The caller holds mu.
+func (sh *Shard) narrowIndex(id tenant.ID, ms []*labels.Matcher) (_ *metric, ok bool) {
+	strips, ok := sh.narrowStrips(id, ms)
+	var slots []uint32
+	for _, strip := range strips {
+		for i := range sh.arena.Live(strip).All() {
+			slots = append(slots, sh.arena.Slot(strip.Number, i))
+		}
+	}
+	if len(slots) == 0 {
+		return nil, ok
+	}
+	return &metric{Metric: index.Metric{Slots: slots}, typed: true}, true
+}
+
+// narrowStrips returns the strips that the narrowest of some matchers leaves. It asks the indexes that exist before it builds one.
+func (sh *Shard) narrowStrips(id tenant.ID, ms []*labels.Matcher) (best []head.StripID, ok bool) {
+	sh.nameless.build.Lock()
+	defer sh.nameless.build.Unlock()
+	x := sh.indexesOfLocked(id)
+	var indexed, others []*labels.Matcher
+	for _, m := range ms {
+		switch {
+		case demandedValues(m) == nil:
+		case x.find(index.Key{Label: m.Name}) >= 0:
+			indexed = append(indexed, m)
+		default:
+			others = append(others, m)
+		}
+	}
+	for k, m := range append(indexed, others...) {
+		if ok && (len(best) == 0 || (len(best) <= fewStrips && k >= len(indexed))) {
+			break
+		}
+		strips := sh.stripsByLocked(x, index.Key{Label: m.Name})
+		limit := fewStrips + x.series/32
+		if ok {
+			limit = len(best)
+		}
+		if found, isFew := strips.Find(demandedValues(m), limit); isFew {
+			best = found
+			ok = true
+		}
+	}
+	return best, ok
+}
+
+// wideIndex returns an index of all a tenant's series. The caller holds mu.
+func (sh *Shard) wideIndex(id tenant.ID) *metric {
+	sh.nameless.build.Lock()
+	defer sh.nameless.build.Unlock()
+	x := sh.indexesOfLocked(id)
+	if x.all == nil {
+		x.all = &metric{Metric: index.Metric{Slots: sh.slotsOf(id)}, typed: true}
+	}
+	return x.all
+}
+
+// listTenant adds to l what a tenant's live series have, as far as they are wanted. The caller holds mu.
+func (sh *Shard) listTenant(l *Listing, id tenant.ID, wanted func(slot uint32) bool) {
+	strips := func() *index.Strips {
+		sh.nameless.build.Lock()
+		defer sh.nameless.build.Unlock()
+		return sh.stripsByLocked(sh.indexesOfLocked(id), l.key)
+	}()
+	strips.Distinct(&l.seen, sh.indexSource(), l.add, func(strip head.StripID, i int) (labelpool.Ref, bool) {
+		l.trials.Work++
+		slot := sh.arena.Slot(strip.Number, i)
+		return sh.live.labelsAt(slot), wanted(slot)
+	})
+}
