@@ -61,6 +61,8 @@ That was a gap of its own, since such times were barred only at the next look. T
 
 ## Left open
 
+The twins and the false page [were mended later](rules-last-rows.md).
+
 - **Twins.** Their repair's state is with the first of them, and earlier texts are found by its ID. An edit that changes which is first loses both. The state would have to move with the metric.
 - **A sender's sample where the rule had no result.** The first evaluation wrote nothing there, so it met no conflict, and nothing says later whose the sample is. It takes the very millisecond, as in a restore from a cluster with the same rules.
 - **A false page after a collector's gateway is killed.** `TestACollectorsGatewayThatIsKilledCostsNoPage` fails in 3 of 25 seeds, before these fixes as after. In seed 24 a load of 22 s fired an alert with `for: 30s` on its recorded copy, a minute after the gateway was back.

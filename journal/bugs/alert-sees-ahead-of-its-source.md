@@ -22,8 +22,8 @@ Its view jumped ahead, which cut a condition short, and then back, which showed 
 
 **A mistake on the way.** The first fix also shortened the window of a metric that both a rule and a sender write, so `absent(rate(x[6s]))` paged after an outage. An older script showed that. A late evaluation now first asks whether the metric has a sender, with two to four queries.
 
-**What is left.** Selectors within a subquery, metrics that a sender writes too, and sources that are five minutes behind or more, are read as before. For the default offset, selectors [now move back whole, and live too](../repair-checked.md#the-default-offset-cut-other-groups-windows-short).
+**What is left.** Metrics that a sender writes too, and sources that are five minutes behind or more, are read as before. For the default offset, selectors [now move back whole, and live too](../repair-checked.md#the-default-offset-cut-other-groups-windows-short).
 
-**Subqueries have no simple fix.** Live, each step sees samples up to that step or up to 15 s before the evaluation, whichever is earlier. An offset on the selector would move the early steps too, and one on the subquery would change how many steps it counts, and move its other selectors.
+**Subqueries have no simple fix.** Live, each step sees samples up to that step or up to 15 s before the evaluation, whichever is earlier. An offset on the selector would move the early steps too, and one on the subquery would change how many steps it counts, and move its other selectors. [A view of the samples](../rules-last-rows.md#a-subquery-saw-ahead) does it.
 
-**Tests.** `TestKnownASubquerySeesAheadOfAnotherGroupAfterAFault`, `TestACollectorsGatewayThatIsKilledCostsNoPage`, `TestAnAlertTrailsTheGroupsThatRunBehindIt`.
+**Tests.** `TestASubqueryTrailsAnotherGroupAfterAFaultAsItDoesLive`, `TestACollectorsGatewayThatIsKilledCostsNoPage`, `TestAnAlertTrailsTheGroupsThatRunBehindIt`.

@@ -73,11 +73,15 @@ func (d *Doubts) excuses(ctx context.Context, a alert.Alert, at int64) bool {
 
 // holdsBack reports whether an alert whose `for` has run out stays pending.
 func (d *Doubts) holdsBack(ctx context.Context, a alert.Alert, at int64) bool {
+	// The look back comes second. Otherwise a retry could fill a hole in between, and neither check would see the lull in it.
+	if d.awaitsSamples(ctx, a, at) {
+		return true
+	}
 	if !d.hasLooked {
 		d.hasLooked = true
 		d.lookBack(ctx)
 	}
-	return d.absentAt[a.Labels.Hash()]+d.task.Span.Step > at-d.task.Rule.For || d.awaitsSamples(ctx, a, at)
+	return d.absentAt[a.Labels.Hash()]+d.task.Span.Step > at-d.task.Rule.For
 }
 
 // lookBack evaluates the unconfirmed times before the task with the samples that have come since, as far back as `for` reaches.

@@ -137,7 +137,7 @@ func (e *Evaluator) eachStep(ctx context.Context, task Task, out *appender, visi
 // times that fail stand alone. So one bad step does not take its neighbours with it.
 func (e *Evaluator) eachTable(ctx context.Context, task Task, visit func(table) error) error {
 	if task.Span.N == 1 || task.Rule.Stepwise {
-		value, err := e.Query(ctx, task.query())
+		value, err := e.queryTrailing(ctx, task.query(), task.Rule.Trails)
 		t := task.tableOf(value, err)
 		if err == nil && task.admit != nil {
 			if err = task.admit(t.series); err != nil {

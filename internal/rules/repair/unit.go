@@ -19,7 +19,7 @@ type Unit struct {
 	Rules []*ruleset.Rule // in their group's order. The first holds the State.
 
 	grid  schedule.Grid // of the samples
-	text  uint64        // a hash of all that decides the samples, but for the rules' names and labels
+	text  uint64        // a hash of all that decides the samples
 	group ruleset.Index // of only its own
 }
 
@@ -42,7 +42,7 @@ func Units(g *ruleset.Group) map[uint64]*Unit {
 			twins[r.Name] = u
 		}
 		u.Rules = append(u.Rules, r)
-		u.text = xxhash.Sum64String(fmt.Sprint(u.text, grid, g.Spec.Limit, r.Query))
+		u.text = xxhash.Sum64String(fmt.Sprint(u.text, grid, g.Spec.Limit, r.Identity, r.Query))
 	}
 	units := map[uint64]*Unit{}
 	for _, u := range all {

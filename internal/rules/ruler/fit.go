@@ -146,6 +146,7 @@ func (f *fitting) enter(g *ruleset.Group, isNew bool) map[uint64]RuleState {
 		arrived[rule.ID] = state
 	}
 	f.removeMoving()
+	f.gatherRepairStates(g, arrived)
 	return arrived
 }
 
@@ -186,6 +187,7 @@ func (f *fitting) keepOwing(text edition, later []edition, arrived map[uint64]Ru
 			f.next.Rules[rule.ID] = state
 			f.next.Behind[rule.ID] = times
 		case ok:
+			state.Repair = f.repairStateOf(rule, arrived)
 			f.moving[rule.ID] = movingRule{state, rule.ID, times}
 		}
 	}

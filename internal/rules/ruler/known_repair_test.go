@@ -66,30 +66,17 @@ func TestKnownAFormerOwnersRevisionCanComeAfterTheValueIsRightAgain(t *testing.T
 	})
 }
 
-func TestKnownAnEditOfItsTwinsEndsTheRepairOfARulesEarlierTimes(t *testing.T) {
-	const rule, twin = `{record: n, expr: count(load)}`, `{record: n, expr: errors}`
-	for name, texts := range map[string][2]string{
-		"added":     {rule, twin + ", " + rule},
-		"removed":   {twin + ", " + rule, rule},
-		"reordered": {twin + ", " + rule, rule + ", " + twin},
-	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, texts[0], func(t *testing.T, g *gateway) {
-				g.sendLoad("prompt", 1, -time.Minute, time.Hour)
-				time.Sleep(time.Minute)
-				g.load(groupOf("g", texts[1]))
-				time.Sleep(time.Minute)
-				g.sendLoad("late", 1, -3*time.Minute, time.Hour)
-				time.Sleep(time.Minute)
-				require.True(t, g.isLive("min_over_time(n[110s]) == 2"), "the times after the edit")
-				var stale error
-				if !g.isLive("min_over_time(n[1h]) == 2") {
-					stale = errors.New("the times before the edit lack the late series")
-				}
-				knownbug.Open(t, "edit-of-twins-ends-repair", stale)
-			})
-		})
-	}
+func TestKnownAnEditThatMakesTwinsOfTwoRulesEndsTheRepairOfTheSecond(t *testing.T) {
+	const apart = `{record: n, expr: count(load), labels: {of: a}}, {record: n, expr: count(load), labels: {of: b}}`
+	scenario(t, apart, func(t *testing.T, g *gateway) {
+		editBeforeALateSeries(g, apart+`, {record: n, expr: errors}`)
+		require.True(t, g.isLive(`min_over_time(n{of="a"}[1h]) == 2`))
+		var stale error
+		if !g.isLive(`min_over_time(n{of="b"}[1h]) == 2`) {
+			stale = errors.New("the times before the edit lack the late series")
+		}
+		knownbug.Open(t, "edit-of-twins-ends-repair", stale)
+	})
 }
 
 func TestKnownARepairReplacesASendersSampleWhereTheRuleHadNoResult(t *testing.T) {

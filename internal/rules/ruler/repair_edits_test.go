@@ -46,3 +46,34 @@ func TestASeriesThatARepairAddsEndsAtAnEdit(t *testing.T) {
 		require.True(t, g.isLive("max_over_time(sum(n)[1h:1s]) == 2"))
 	})
 }
+
+// editBeforeALateSeries lets a group run for a minute before an edit and after it, and then sends a second load for all that time.
+func editBeforeALateSeries(g *gateway, rules string) {
+	g.sendLoad("prompt", 1, -time.Minute, time.Hour)
+	time.Sleep(time.Minute)
+	g.load(groupOf("g", rules))
+	time.Sleep(time.Minute)
+	g.sendLoad("late", 1, -3*time.Minute, time.Hour)
+	time.Sleep(time.Minute)
+}
+
+func TestARulesEarlierTimesAreRepairedAfterAnEditOfItsTwins(t *testing.T) {
+	const (
+		rule, twin = `{record: n, expr: count(load)}`, `{record: n, expr: errors}`
+		ofA, ofB   = `{record: n, expr: count(load), labels: {of: a}}`, `{record: n, expr: count(load), labels: {of: b}}`
+	)
+	for name, texts := range map[string][2]string{
+		"added":                     {rule, twin + ", " + rule},
+		"removed":                   {twin + ", " + rule, rule},
+		"reordered":                 {twin + ", " + rule, rule + ", " + twin},
+		"added, with other labels":  {ofA, twin + ", " + ofA},
+		"removed, which parts them": {twin + ", " + ofA + ", " + ofB, ofA + ", " + ofB},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, texts[0], func(t *testing.T, g *gateway) {
+				editBeforeALateSeries(g, texts[1])
+				require.True(t, g.isLive("min(min_over_time(n[1h])) == 2 and min(count_over_time(n[1h])) == 18"))
+			})
+		})
+	}
+}

@@ -54,9 +54,9 @@ type round struct {
 	probed     bool  // it has tried whether an outage is over
 	counts     counts
 
-	lookTimedOut atomic.Bool               // so the rest of the round makes no look
-	texts        []map[uint64]*repair.Unit // set by earlierUnit
-	passes       []*repairPass             // to begin once the round counts
+	lookTimedOut atomic.Bool             // so the rest of the round makes no look
+	texts        map[uint64]*repair.Unit // by Unit.Text; set by earlierUnit
+	passes       []*repairPass           // to begin once the round counts
 }
 
 func (w *worker) newRound(c *catalog) *round {

@@ -57,7 +57,7 @@ func (r *round) unitOf(rule *ruleset.Rule) *repair.Unit {
 	return units[rule.ID]
 }
 
-// earlierUnit returns the unit of a rule as it was in an era, or nil.
+// earlierUnit returns the unit of an era in the state that a rule holds, or nil. An edit may have put that rule into the unit since.
 func (r *round) earlierUnit(id, text uint64) *repair.Unit {
 	w := r.repairs.rules[id]
 	u, isKnown := w.units[text]
@@ -65,17 +65,44 @@ func (r *round) earlierUnit(id, text uint64) *repair.Unit {
 		return u
 	}
 	if r.texts == nil {
+		r.texts = map[uint64]*repair.Unit{}
 		for _, g := range r.textsOf(r.rules) {
-			r.texts = append(r.texts, repair.Units(g))
+			for _, u := range repair.Units(g) {
+				r.texts[u.Text()] = u
+			}
 		}
 	}
-	for _, units := range r.texts {
-		if found := units[id]; found != nil && found.Text() == text {
-			u = found
-		}
+	w.units[text] = r.texts[text]
+	return r.texts[text]
+}
+
+// repairStateOf returns the state of a rule's unit, given the states of the rules of its text. Each twin takes that state through
+// an edit, since the edit may remove the twin that holds it.
+func (r *round) repairStateOf(rule *ruleset.Rule, states map[uint64]RuleState) repair.State {
+	if u := r.unitOf(rule); u != nil {
+		return states[u.Rules[0].ID].Repair
 	}
-	w.units[text] = u
-	return u
+	return states[rule.ID].Repair
+}
+
+// gatherRepairStates leaves the state of each unit with its first rule, once an edit has brought some rules to a text.
+func (r *round) gatherRepairStates(g *ruleset.Group, states map[uint64]RuleState) {
+	for _, rule := range g.Rules {
+		twin := states[rule.ID]
+		if !rule.HasTwin || len(twin.Repair.Eras) == 0 {
+			continue
+		}
+		u := r.unitOf(rule)
+		if u == nil || u.Rules[0] == rule {
+			continue
+		}
+		if first, ok := states[u.Rules[0].ID]; ok && len(first.Repair.Eras) == 0 {
+			first.Repair = twin.Repair
+			states[u.Rules[0].ID] = first
+		}
+		twin.Repair = repair.State{}
+		states[rule.ID] = twin
+	}
 }
 
 // textsOf returns the texts that the worker's group has had within repair.Reach.

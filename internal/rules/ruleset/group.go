@@ -76,6 +76,8 @@ type Rule struct {
 	// HasTwin says that another rule of the group records the same metric, and that no fixed label tells their series apart.
 	HasTwin bool
 	Stage   int // in Group.Stages
+	// Trails is set by Index.TrailingInputs. A rule that has some is not Stepwise.
+	Trails []Trail
 
 	position int     // in Group.Rules
 	local    []Input // those in its own group

@@ -32,12 +32,18 @@ func (r *Rule) InHindsight() *Rule {
 	return &changed
 }
 
+// A Trail hides from a rule's query the last samples of some series before the query's time.
+type Trail struct {
+	Matchers []*labels.Matcher
+	By       int64 // in milliseconds
+}
+
 // TrailingInputs returns an alerting rule as it must be evaluated once other groups have stored later results.
 //
 // A group with a longer query_offset runs behind, so live the rule sees that group's series only up to 15 s ago, say. If it saw
 // them up to its own time while making up for a fault, its view would jump ahead and back, and a condition of 20 s could pass
-// for one of 35 s. So those selectors are made to end that much early. Selectors within a subquery stay as they are.
-// So do those of which isSent is true: a sender writes that metric too, and its samples do not trail.
+// for one of 35 s. So those selectors are made to end that much early. A selector within a subquery gets a Trail instead, since an
+// offset would move the early steps too. Those of which isSent is true stay: a sender writes that metric too, and its samples do not trail.
 //
 // Where the lag is the DefaultOffset, each selector moves back whole, also within a subquery. See LooksBackOnDelayed.
 func (x Index) TrailingInputs(r *Rule, isSent func(Selector) bool) *Rule {
@@ -48,23 +54,27 @@ func (x Index) TrailingInputs(r *Rule, isSent func(Selector) bool) *Rule {
 	if err != nil {
 		return r
 	}
+	changed := *r
 	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) {
 		trail := x.trailOf(r, s.LabelMatchers)
 		if trail == 0 || s.Timestamp != nil || s.OriginalOffsetExpr != nil {
 			return
 		}
 		isDelayed := x.isDelayed(s.LabelMatchers)
-		isCutShort := trail > max(s.OriginalOffset, 0) && !slices.ContainsFunc(path, isSubquery)
+		isCutShort := trail > max(s.OriginalOffset, 0)
 		if (!isDelayed && !isCutShort) || isSent(Selector{Matchers: s.LabelMatchers}) {
 			return
 		}
-		if isDelayed {
+		switch {
+		case isDelayed:
 			s.OriginalOffset += trail
-		} else {
+		case slices.ContainsFunc(path, isSubquery):
+			changed.Trails = append(changed.Trails, Trail{s.LabelMatchers, trail.Milliseconds()})
+			changed.Stepwise = false
+		default:
 			endEarly(s, path, trail-s.OriginalOffset)
 		}
 	})
-	changed := *r
 	changed.Query = expr.String()
 	changed.trails = true
 	return &changed

@@ -45,7 +45,7 @@ type inliner struct {
 type scope struct {
 	rules  []*Rule // whose expressions it is in
 	window int64   // the sum of the windows that it is in
-	lag    int64   // the greatest query_offset of those rules
+	lag    int64   // how far it is behind the present, by the query_offset of those rules and by selectors' offsets
 }
 
 // verbatim is an expression that prints as some text.
@@ -107,6 +107,7 @@ func (in *inliner) rewrite(expr parser.Expr, s scope) parser.Expr {
 // selector rewrites expr, which is v with a window or, if that is 0, without.
 func (in *inliner) selector(expr parser.Expr, v *parser.VectorSelector, window int64, s scope) parser.Expr {
 	s.window += window
+	s.lag += max(v.OriginalOffset.Milliseconds(), 0)
 	metrics, writers, cut := in.behind(v.LabelMatchers)
 	isStored := len(writers) == 0 || in.until-v.OriginalOffset.Milliseconds() <= cut
 	if isStored {
