@@ -91,3 +91,10 @@ func (b *Builder) Reset() {
 	b.pins = b.pins[:0]
 	b.sender = Sender{}
 }
+
+// Floats adds some float samples.
+func (b *Builder) Floats(floats []Float) {
+	for i := range floats {
+		b.floats.add(floats[i].Ref, floats[i].T, floats[i].V)
+	}
+}

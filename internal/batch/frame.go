@@ -2,6 +2,7 @@ package batch
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -90,17 +91,35 @@ func (f Frame) Append(dst []byte) []byte {
 // Decode replaces f with what Append wrote. The entries point into data and are
 // not yet checked.
 func (f *Frame) Decode(data []byte) error {
+	keys, err := f.DecodeKeyed(data)
+	if err == nil && keys != nil {
+		return errors.New("write frame: it may not be keyed")
+	}
+	return err
+}
+
+// DecodeKeyed is Decode for a frame that Keys may have extended. It returns nil if they have not.
+func (f *Frame) DecodeKeyed(data []byte) (*Keys, error) {
 	in := wire.NewReader(data)
 	entries := make([]Entry, 0, in.CountOf(frameEntry))
+	var keys *Keys
 	for field := range in.Fields() {
-		if field == frameEntry {
+		if keys == nil && (field == frameChecks || field == frameLesson) {
+			keys = new(Keys)
+		}
+		switch field {
+		case frameEntry:
 			wire.Extend(&entries).read(in)
-		} else {
+		case frameChecks:
+			keys.Checks = readList(in, (*wire.Reader).Uvarint)
+		case frameLesson:
+			wire.Extend(&keys.Lessons).read(in)
+		default:
 			in.Skip(field)
 		}
 	}
 	*f = entries
-	return finish(in, "write frame")
+	return keys, finish(in, "write frame")
 }
 
 func (e *Entry) append(dst []byte) []byte {
@@ -155,6 +174,9 @@ type Outcome struct {
 	Oldest    uint64
 	OldestAge time.Duration
 	Cause     string // if Refused; shown to the sender
+	// Recall, unless it is 0, says that the primary has resolved keys which it took from its store. The gateway adds
+	// placement.NewsOfRecall to the news before it acknowledges the entry, and then says so in a Lesson.
+	Recall uint32
 }
 
 // Reply has one Outcome for each entry of a Frame, in the same order.
@@ -169,6 +191,7 @@ const (
 	outcomeBarred wire.Field = 3 // Oldest and OldestAge
 	outcomeCause  wire.Field = 4
 	outcomeEpoch  wire.Field = 5 // unless it is the position's
+	outcomeRecall wire.Field = 642
 )
 
 // Append appends the encoding of r to dst.
@@ -210,6 +233,7 @@ func (o *Outcome) append(dst []byte) []byte {
 		})
 	}
 	dst = outcomeCause.AppendText(dst, o.Cause)
+	dst = outcomeRecall.AppendUint(dst, uint64(o.Recall))
 	if o.Epoch > o.Position.Epoch {
 		dst = outcomeEpoch.AppendUint(dst, uint64(o.Epoch))
 	}
@@ -233,6 +257,8 @@ func (o *Outcome) read(in *wire.Reader) {
 			o.OldestAge = time.Duration(in.Varint())
 		case outcomeCause:
 			o.Cause = in.Text()
+		case outcomeRecall:
+			o.Recall = uint32(in.Uvarint())
 		case outcomeEpoch:
 			o.Epoch = max(o.Epoch, uint32(in.Uvarint()))
 		default:

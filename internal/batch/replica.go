@@ -15,6 +15,9 @@ import (
 // operatorShard matches the name of a pod that scrapes a share of the targets other than the first.
 var operatorShard = regexp.MustCompile(`-shard-(\d+)-\d+$`)
 
+// OperatorShardLabel tells apart the Prometheus Operator's shards.
+const OperatorShardLabel = "prometheus_shard"
+
 // ReplicaLabels tell apart the replicas of a pair in every cluster. All but the first are the Prometheus Operator's.
 var ReplicaLabels = [...]string{"__replica__", "prometheus_replica", "thanos_ruler_replica"}
 
@@ -42,7 +45,7 @@ func (extra ExtraReplicaLabels) CutReplica(list []labels.Label) (replica string)
 	names = append(names, make([]string, len(ReplicaLabels)+len(extra))...)
 	shardIsNamed := false
 	for _, l := range list {
-		shardIsNamed = shardIsNamed || l.Name == "prometheus_shard"
+		shardIsNamed = shardIsNamed || l.Name == OperatorShardLabel
 	}
 	for i, l := range list {
 		position := extra.position(l.Name)
@@ -52,7 +55,7 @@ func (extra ExtraReplicaLabels) CutReplica(list []labels.Label) (replica string)
 		names[position] = l.Value
 		list[i].Value = ""
 		if m := operatorShard.FindStringSubmatch(l.Value); m != nil && !shardIsNamed {
-			list[i], shardIsNamed = labels.Label{Name: "prometheus_shard", Value: m[1]}, true
+			list[i], shardIsNamed = labels.Label{Name: OperatorShardLabel, Value: m[1]}, true
 		}
 	}
 	for _, name := range names {

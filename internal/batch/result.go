@@ -55,8 +55,11 @@ const (
 	// Apart is Beside for a Mended claim whose process has been the only writer for a while. It is no sign of a second one.
 	Apart
 
-	causeEnd // stays last
+	causeEnd // stays last of those that are counted
 )
+
+// Unverified answers a short key whose group has one that the primary does not know. The gateway sends the sample again by key.
+const Unverified Cause = 31
 
 // HistoryAge is how old a sample must be to count as history that is being loaded, rather than as a sender's backlog.
 // Prometheus keeps a backlog for about two hours. A load of history can wait for room, and a live sender cannot.
@@ -75,6 +78,8 @@ func (c Cause) String() string {
 		return "unknown_ref"
 	case SeriesLimit, Crowded:
 		return "series_limit"
+	case Unverified:
+		return "unverified"
 	case Unchecked:
 		return "unchecked"
 	case Standby:
@@ -192,7 +197,7 @@ func (r *Result) read(in *wire.Reader) {
 			r.Refs = readList(in, func(in *wire.Reader) Ref { return Ref(in.Uvarint()) })
 		case resultRejects:
 			r.Rejects = readList(in, func(in *wire.Reader) Reject {
-				return Reject{Index: int(uint32(in.Uvarint())), Histogram: in.Bool(), Cause: wire.Enum(in, causeEnd-1)}
+				return Reject{Index: int(uint32(in.Uvarint())), Histogram: in.Bool(), Cause: readCause(in)}
 			})
 		case resultLimit:
 			r.Limit = in.Varint()
@@ -212,4 +217,12 @@ func (r *Result) read(in *wire.Reader) {
 			in.Skip(f)
 		}
 	}
+}
+
+func readCause(in *wire.Reader) Cause {
+	cause := Cause(in.Byte())
+	if cause >= causeEnd && cause != Unverified {
+		in.Fail(wire.Unsupported("a cause (%d)", cause))
+	}
+	return cause
 }

@@ -175,6 +175,7 @@ func Merge(a, b *Map) *Map {
 		m.Restore = b.Restore
 	}
 	m.Levels = laterLevels(a.Levels, b.Levels)
+	m.KeySecret = cmp.Or(a.KeySecret, b.KeySecret)
 	m.rememberBuckets(b.FormerBuckets...)
 	m.rememberBuckets(b.Bucket.URL)
 	m.Keeping, m.Led, m.Copies = laterKeeping(a.Keeping, b.Keeping), max(a.Led, b.Led), max(a.Copies, b.Copies)

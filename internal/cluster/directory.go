@@ -89,6 +89,16 @@ func (d Directory) ShardOf(ls labels.Labels) (ShardID, []Pin) {
 	return ShardID(d.layout.ShardOf(ls)), nil
 }
 
+// MaybeShardOf is ShardOf for a gateway that has not built the labels. It returns false if other labels have a part.
+func (d Directory) MaybeShardOf(src *placement.Source) (ShardID, bool) {
+	if g := d.GridOf(src.Metric); g != nil {
+		cell, ok := g.Shape.MaybeCellOf(src)
+		return g.Shards[cell], ok
+	}
+	shard, ok := d.layout.MaybeShardOf(src)
+	return ShardID(shard), ok
+}
+
 // AppendShardsOf appends every shard that can hold a metric's series of a pod. A hint may narrow a Route of the same Directory to those.
 func (d Directory) AppendShardsOf(dst []ShardID, metric string, p placement.Pod) []ShardID {
 	g := d.GridOf(metric)

@@ -89,6 +89,9 @@ type Map struct {
 	FormerBuckets []string `json:"former_buckets,omitempty"`
 	Restore       Restore  `json:"restore,omitzero"`
 	Levels
+	// KeySecret seeds the keys by which gateways name series to nodes, from level.Grown on. Whoever knows it can make two series
+	// share a key, so no client is shown it. Nothing that is stored depends on it.
+	KeySecret string `json:"key_secret,omitempty"`
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,
 	// so that one which is started again on its old data folder does not rejoin.
 	Leaving  []ID `json:"leaving,omitempty"`

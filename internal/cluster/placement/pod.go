@@ -54,6 +54,7 @@ const (
 	aboutMetrics = 2
 	aboutEpoch   = 4
 	aboutMove    = 6
+	aboutRecall  = 8
 )
 
 // IsAboutPod reports whether p is from NewsOf.
@@ -68,6 +69,12 @@ func NewsOfEpoch[S ~uint32](shard S, epoch uint32) Pod {
 func (p Pod) MaybeEpoch() (shard, epoch uint32, ok bool) {
 	return uint32(p.Job), uint32(p.Instance), p.Name == aboutEpoch
 }
+
+// NewsOfRecall tells that a shard may have series of which there has been no news. It needs level.Grown.
+func NewsOfRecall[S ~uint32](shard S) Pod { return Pod{Name: aboutRecall, Job: uint64(shard)} }
+
+// MaybeRecall returns what NewsOfRecall was given, if p is from there.
+func (p Pod) MaybeRecall() (shard uint32, ok bool) { return uint32(p.Job), p.Name == aboutRecall }
 
 // NewsOfMove tells that a write has committed on the shards of a generation of a metric's grid.
 func NewsOfMove(metric string, generation uint64) Pod {

@@ -105,31 +105,9 @@ func (a axis) pickAll(hashes []uint64) (picked []int) {
 
 // CellOf returns the cell of a series. A missing label is replaced by the next finer one: job, instance, pod, all labels.
 func (s Shape) CellOf(ls labels.Labels) int {
-	metric := xxhash.Sum64String(ls.Get(model.MetricNameLabel))
-	job := hashOf(ls.Get(model.JobLabel))
-	instance := hashOf(ls.Get(model.InstanceLabel))
-
-	first := s.Bands * s.Rows
-	for _, split := range s.Splits {
-		if split.Job == job && split.Instance == instance {
-			return first + split.pods(metric).pick(split.hashOf(ls))
-		}
-		first += split.Cells
-	}
-	if instance == 0 {
-		instance = podOrSeriesHash(ls)
-	}
-	if job == 0 {
-		job = instance
-	}
-	return s.bands(metric).pick(job)*s.Rows + s.rows(metric).pick(instance)
-}
-
-func (s Split) hashOf(ls labels.Labels) uint64 {
-	if s.ByLabels {
-		return seriesHash(ls)
-	}
-	return podOrSeriesHash(ls)
+	src := Source{ls.Get(model.MetricNameLabel), ls.Get(model.JobLabel), ls.Get(model.InstanceLabel), ls.Get(PodLabel)}
+	cell, _ := s.cellOf(xxhash.Sum64String(src.Metric), &src, func() uint64 { return seriesHash(ls) })
+	return cell
 }
 
 // cellsWith takes the hashes of the pods, or nil for any.
@@ -138,13 +116,6 @@ func (s Split) cellsWith(metric uint64, pods []uint64) []int {
 		pods = nil
 	}
 	return s.pods(metric).pickAll(pods)
-}
-
-func podOrSeriesHash(ls labels.Labels) uint64 {
-	if pod := ls.Get(PodLabel); pod != "" {
-		return NameOf(pod)
-	}
-	return seriesHash(ls)
 }
 
 // CellsFor returns, in order, every cell that can hold a series of the metric which the matchers select.

@@ -29,6 +29,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/keys"
 	"harborline.example/tidemark/internal/write/quota"
 	"harborline.example/tidemark/internal/write/replica"
 	"harborline.example/tidemark/internal/write/wal"
@@ -117,6 +118,7 @@ type Host struct {
 	reminder   *alarm      // for the gatherer
 	applied    atomic.Bool // some task has been applied since the last tick
 	frames     sync.Pool   // of *replica.Frame
+	resolvers  sync.Pool   // of *keys.Resolver
 
 	checkpointLog rate.Sometimes // a full disk fails every shard
 	unmappedAt    atomic.Int64   // a time.Duration
@@ -165,6 +167,7 @@ func Start(cfg Config) (*Host, error) {
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 		removing: make(chan struct{}, opensAtOnce),
 	}
+	h.resolvers.New = func() any { return new(keys.Resolver) }
 	h.limit.Store(cfg.MaxLogBytes)
 	h.ballast.path = cfg.BallastFile
 	h.checkpointLog.Interval = checkpointRetry
@@ -214,7 +217,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Handle(wholeMethod, h.serveWhole)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
-	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares, h.runRedos, h.runMoves, h.runReviews} {
+	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares, h.runRedos, h.runMoves, h.runReviews, h.runKeys} {
 		h.running.Go(loop)
 	}
 	return h, nil

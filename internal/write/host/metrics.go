@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	views, refused, reloads, checkpoints, copies, copiedBytes, diskErrors prometheus.Counter
-	refusedSeries, movedBytes                                             prometheus.Counter
+	refusedSeries, movedBytes, recalledKeys                               prometheus.Counter
 	appendSeconds, movePause                                              prometheus.Histogram
 }
 
@@ -47,7 +47,10 @@ func newMetrics(h *Host) *metrics {
 		func() float64 { return float64(h.series.counted.Load()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_copy_limit_bytes_per_second", Help: "The rate that live writes leave to copies of shards."},
 		func() float64 { return float64(h.copies.pace.limiter.Limit()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_known_keys", Help: "Series that this node resolves by key, as their primary."},
+		func() float64 { return float64(h.knownKeys()) })
 	return &metrics{
+		recalledKeys:  counter("recalled_keys", "Keys computed from stored labels, on becoming a shard's primary."),
 		refusedSeries: with.NewCounter(prometheus.CounterOpts{Name: "tidemark_series_refused_total", Help: "Times that a new series was refused at the limit."}),
 		views:         counter("views_proposed", "Views that this node has sent to the controller."),
 		refused:       counter("refused_entries", "Log entries refused for backpressure or a stalled shard."),

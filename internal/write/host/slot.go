@@ -22,6 +22,7 @@ type slot struct {
 	reported atomic.Pointer[store.Shard] // the copy whose damage has been logged
 	adopted  atomic.Pointer[adopted]
 	counter  shardCounter
+	keys     slotKeys
 
 	importing     sync.Mutex // held from the start of a copy to its end, and to forfeit the files; taken before files
 	checkpointing sync.Mutex // held from the start of a checkpoint to its end; taken before files

@@ -9,12 +9,15 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/keys"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
 // call is one gateway frame on its way to a reply.
 type call struct {
 	frame      batch.Frame
+	keys       *batch.Keys // if the frame is keyed
+	resolver   *keys.Resolver
 	phased     bool
 	isSteps    bool        // its entries are steps of moves
 	adoptions  batch.Frame // to log before its entries
@@ -38,6 +41,8 @@ type pending struct {
 	oldest   uint64 // likewise
 	oldestAt time.Time
 	room     *reservation     // of its new series, or nil
+	recall   uint32           // as in batch.Outcome
+	keyCut   *batch.Cut       // if resolving its keys has rebuilt it
 	cut      *batch.Cut       // if the series limit took anything out
 	result   batch.Result     // written by the apply, so it may be read only once the entry has committed
 	pos      cluster.Position // likewise
@@ -56,7 +61,8 @@ func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
 // write serves batch.WriteMethod and batch.PhasedMethod.
 func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 	c := &call{phased: phased, answer: answer}
-	if err := c.frame.Decode(req); err != nil {
+	var err error
+	if c.keys, err = c.frame.DecodeKeyed(req); err != nil {
 		answer(nil, fault.Refused("%w", err))
 		return
 	}
@@ -65,7 +71,8 @@ func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 		return
 	}
 	// This is the connection's reader. If it were held up, the gateway's next frames would be, and its probes of the link.
-	if len(req) > quickFrame || slices.ContainsFunc(c.frame, func(e batch.Entry) bool { return batch.MayDefine(e.Data) }) {
+	mayDefine := slices.ContainsFunc(c.frame, func(e batch.Entry) bool { return batch.MayDefine(e.Data) })
+	if len(req) > quickFrame || mayDefine || (c.keys != nil && h.mustRecall(c.frame)) {
 		go h.admit(c, len(req))
 	} else {
 		h.admit(c, len(req))
@@ -78,6 +85,23 @@ const quickFrame = 128 << 10
 func (h *Host) admit(c *call, size int) {
 	c.writes = make([]pending, len(c.frame))
 	c.unresolved = len(c.frame)
+	if c.keys != nil {
+		entries, err := h.resolveKeys(c)
+		if err != nil {
+			c.answer(nil, err)
+			return
+		}
+		var b batch.Builder
+		for i, e := range entries {
+			c.frame[i].Data, c.writes[i].keyCut = e.Data, e.Cut
+			if e.Data == nil {
+				b.Reset()
+				b.Floats(e.Floats)
+				c.frame[i].Data = b.Append(nil)
+			}
+		}
+		h.resolvers.Put(c.resolver)
+	}
 	c.isSteps = batch.IsStep(c.frame[0].Data)
 	isNews := batch.IsNews(c.frame[0].Data)
 	logFull := h.log.Size() > refuseLimit*h.limit.Load()
@@ -182,6 +206,10 @@ func (h *Host) reply(writes []pending) batch.Reply {
 			if w.cut != nil {
 				reply[i].Result = w.cut.Restore(w.result, h.series.max.Load())
 			}
+			if w.keyCut != nil {
+				reply[i].Result = w.keyCut.Restore(reply[i].Result, reply[i].Result.Limit)
+			}
+			reply[i].Recall = w.recall
 		case batch.Refused:
 			h.metrics.refused.Inc()
 		}

@@ -2,7 +2,7 @@
 // route.Request.
 //
 // It walks the protobuf in place and names each series by a hash of its encoded
-// labels, so a series that the gateway knows costs no allocation. A body that is
+// labels, so a series that the cluster knows costs no allocation. A body that is
 // not well formed is rejected whole, and one that is too large is stored in pieces.
 // Start timestamps are ignored.
 package remotewrite
@@ -117,11 +117,13 @@ type body struct {
 // message is a decompressed request.
 type message struct {
 	hasher         route.Hasher
+	keyer          *route.Keyer // while it is decoded into a keyed request
 	data           []byte
 	exemplarLabels []labels.Label
 	// 2.0 only.
 	symbols   []symbol
 	refs      []uint32
+	labelKeys *labelKeys
 	mode      Mode
 	violation error // see noteViolation
 }
@@ -214,13 +216,25 @@ func (b *body) close() {
 	}
 }
 
+// Shelve implements route.ShelvingBody. A piece of a large body has no compressed form to open again.
+func (b *body) Shelve() {
+	if b.receiver != nil {
+		b.close()
+	}
+}
+
 func (b *body) decode(req *route.Request) error {
 	err := b.open()
-	if err == nil && b.Version == V2 {
+	if err != nil {
+		return err
+	}
+	b.message.keyer = req.Keyer()
+	if b.Version == V2 {
 		err = b.message.decodeV2(req, b.Mode)
-	} else if err == nil {
+	} else {
 		err = b.message.decodeV1(req)
 	}
+	b.message.keyer = nil
 	if err != nil {
 		return err
 	}

@@ -95,8 +95,10 @@ type rig struct {
 	*Receiver
 }
 
-func newRig(tb testing.TB) rig {
-	c := routetest.New(3)
+// newRig's cluster resolves keys.
+func newRig(tb testing.TB) rig { return rigOn(tb, routetest.New(3).UseKeys()) }
+
+func rigOn(tb testing.TB, c *routetest.Cluster) rig {
 	return rig{c, New(c.Writer(tb, route.Config{}))}
 }
 
@@ -107,6 +109,7 @@ func (r rig) send(v Version, message []byte) (route.Written, error) {
 func bothVersions(t *testing.T, f func(*testing.T, Version, rig)) {
 	for _, v := range []Version{V1, V2} {
 		t.Run(fmt.Sprint("v", v), func(t *testing.T) { f(t, v, newRig(t)) })
+		t.Run(fmt.Sprint("v", v, " at level 2"), func(t *testing.T) { f(t, v, rigOn(t, routetest.New(3))) })
 	}
 }
 
@@ -117,9 +120,12 @@ func TestStoresWhatPrometheusEncodes(t *testing.T) {
 	}))
 	times := rapid.OneOf(rapid.Int64Range(-1e12, 1e12), rapid.Int64Range(1e12, 1.7e12))
 	texts := rapid.SampledFrom([]string{"", "a", "b", "é.☃", strings.Repeat("x", 200), strings.Repeat("y", route.MaxValueBytes)})
-	bothVersions(t, func(t *testing.T, v Version, _ rig) {
+	bothVersions(t, func(t *testing.T, v Version, like rig) {
 		suite.Check(t, func(rt *rapid.T) {
 			r, want := newRig(t), map[routetest.Sample]string{}
+			if like.Map().KeySecret == "" {
+				r = rigOn(t, routetest.New(3))
+			}
 			var (
 				points  []point
 				written route.Written

@@ -46,13 +46,22 @@ func (m *message) decodeV1(req *route.Request) error {
 
 func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error {
 	// Senders put the labels first, so one hash covers them all.
-	f := fields{data: data, at: skipShortLabels(data)}
+	f := fields{data: data}
+	if m.keyer == nil {
+		f.at = skipShortLabels(data)
+	} else {
+		f.at = m.addShortLabels(data)
+	}
 	end := f.at
 	more := f.next()
 	for ; more && f.tag == v1Label; more = f.next() {
 		end = f.at
+		m.addLabel(f.bytes())
 	}
-	key := m.hasher.Sum(data[:end])
+	var key route.Key
+	if m.keyer == nil {
+		key = m.hasher.Sum(data[:end])
+	}
 	req.Series(key, token)
 
 	for ; more && !req.Full(); more = f.next() {
@@ -70,9 +79,13 @@ func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error 
 		case v1Label:
 			key = key.With(1).Then(m.hasher.Sum(f.bytes()))
 			req.Rekey(key)
+			m.addLabel(f.bytes())
 		default:
 			f.unknown(1, 4)
 		}
+	}
+	if m.keyer != nil {
+		m.keyer.End()
 	}
 	return f.err()
 }
@@ -89,24 +102,59 @@ func skipShortLabels(data []byte) (at int) {
 	return at
 }
 
+// addShortLabels is skipShortLabels that gives the labels to the keyer. It stops at one that is not encoded as senders do.
+func (m *message) addShortLabels(data []byte) (at int) {
+	keyer, hasher := m.keyer, m.keyer.Hasher()
+	for at+1 < len(data) && data[at] == v1Label && data[at+1] < 0x80 {
+		end := at + 2 + int(data[at+1])
+		if end > len(data) || end < at+6 {
+			break
+		}
+		label := data[at+2 : end]
+		nameEnd := 2 + int(label[1])
+		if label[0] != v1Name || nameEnd+2 > len(label) || label[nameEnd] != v1Value || nameEnd+2+int(label[nameEnd+1]) != len(label) {
+			break
+		}
+		keyer.Add(view(label[2:nameEnd]), view(label[nameEnd+2:]), hasher.Sum(label))
+		at = end
+	}
+	return at
+}
+
+// addLabel gives the keyer, if there is one, a label in any encoding.
+func (m *message) addLabel(encoded []byte) {
+	if m.keyer == nil {
+		return
+	}
+	if l, ok := labelV1(encoded); ok {
+		m.keyer.Add(l.Name, l.Value, m.keyer.Hasher().Label(l.Name, l.Value))
+	} else {
+		m.keyer.GiveUp()
+	}
+}
+
+func labelV1(encoded []byte) (l labels.Label, ok bool) {
+	pair := fields{data: encoded}
+	for pair.next() {
+		switch pair.tag {
+		case v1Name:
+			l.Name = view(pair.bytes())
+		case v1Value:
+			l.Value = view(pair.bytes())
+		default:
+			pair.unknown(1, 2)
+		}
+	}
+	return l, !pair.bad
+}
+
 func labelsV1(dst []labels.Label, series []byte) ([]labels.Label, error) {
 	for f := (fields{data: series}); len(dst) < route.MaxLabels+2 && f.next(); {
 		if f.tag != v1Label {
 			continue
 		}
-		var l labels.Label
-		pair := fields{data: f.bytes()}
-		for pair.next() {
-			switch pair.tag {
-			case v1Name:
-				l.Name = view(pair.bytes())
-			case v1Value:
-				l.Value = view(pair.bytes())
-			default:
-				pair.unknown(1, 2)
-			}
-		}
-		if pair.bad {
+		l, ok := labelV1(f.bytes())
+		if !ok {
 			return dst, errMalformed
 		}
 		if l.Value != "" || l.Name == model.MetricNameLabel {

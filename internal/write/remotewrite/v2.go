@@ -68,6 +68,10 @@ func (m *message) readSymbols() error {
 
 func (m *message) decodeV2(req *route.Request, mode Mode) error {
 	m.mode = mode
+	if m.labelKeys == nil {
+		m.labelKeys = new(labelKeys)
+	}
+	clear(m.labelKeys[:])
 	for f := (fields{data: m.data}); !req.Full() && f.next(); {
 		if f.tag == v2Series {
 			if err := m.seriesV2(req, f.bytes(), uint32(f.start)); err != nil {
@@ -86,11 +90,7 @@ func (m *message) seriesV2(req *route.Request, data []byte, token uint32) error 
 	} else if err != nil {
 		return err
 	}
-	var key route.Key
-	for _, ref := range m.refs {
-		key = key.Then(m.symbols[ref].key)
-	}
-	req.Rekey(key)
+	m.keyV2(req)
 	if m.mode != 0 {
 		if broken := m.mode.check(data, md); broken != nil {
 			m.noteViolation(broken)
@@ -104,6 +104,34 @@ func (m *message) seriesV2(req *route.Request, data []byte, token uint32) error 
 		req.Describe(key, token)
 	}
 	return nil
+}
+
+// labelKeys has the keys of a message's recent labels, by their values' refs.
+type labelKeys [512]struct {
+	refs uint64 // the name's and the value's, plus 1
+	key  route.Key
+}
+
+// keyV2 gives the current series the key of m.refs.
+func (m *message) keyV2(req *route.Request) {
+	if m.keyer == nil {
+		var key route.Key
+		for _, ref := range m.refs {
+			key = key.Then(m.symbols[ref].key)
+		}
+		req.Rekey(key)
+		return
+	}
+	for i := 0; i < len(m.refs); i += 2 {
+		name, value := m.text(m.refs[i]), m.text(m.refs[i+1])
+		known := &m.labelKeys[int(m.refs[i+1])%len(m.labelKeys)]
+		if refs := uint64(m.refs[i])<<32 + uint64(m.refs[i+1]) + 1; known.refs != refs {
+			known.refs = refs
+			known.key = m.keyer.Hasher().Label(name, value)
+		}
+		m.keyer.Add(name, value, known.key)
+	}
+	m.keyer.End()
 }
 
 // description is a series' metadata. Its refs are within the symbol table, if it

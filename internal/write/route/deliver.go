@@ -171,23 +171,28 @@ func (d *delivery) send(phased bool) <-chan struct{} {
 			d.cancels = append(d.cancels, d.startLeased(c))
 			continue
 		}
-		d.cancels = append(d.cancels, d.carry(c.to, c.via, phased, d.frame(c.shards), func(reply []byte, err error) { d.arrive(c, reply, err) }))
+		d.cancels = append(d.cancels, d.carry(c.to, c.via, phased, d.frame(m, c), func(reply []byte, err error) { d.arrive(c, reply, err) }))
 	}
 	return changed
 }
 
 // frame returns bytes that last until its next call.
-func (d *delivery) frame(shards []cluster.ShardID) []byte {
-	frame, size := make(batch.Frame, len(shards)), 8
-	for i, id := range shards {
+func (d *delivery) frame(m *cluster.Map, c *call) []byte {
+	r, frame := d.round, make(batch.Frame, len(c.shards))
+	for i, id := range c.shards {
 		p := d.round.parcel(id)
 		frame[i] = batch.Entry{Shard: id, Data: p.entry, Fence: p.fence}
-		size += len(frame[i].Data) + 8
+	}
+	r.frame = frame.Append(r.frame[:0])
+	if r.keyed {
+		r.keys.Checks = r.checksOf(r.keys.Checks, c.shards)
+		r.keys.Lessons = d.lessons.take(nil, m, c.to.ID)
+		r.frame = r.keys.Append(r.frame)
+		r.keys.Lessons = nil
 	}
 	d.metrics.frames.Inc()
-	d.metrics.frameBytes.Add(float64(size))
-	d.round.frame = frame.Append(d.round.frame[:0])
-	return d.round.frame
+	d.metrics.frameBytes.Add(float64(len(r.frame)))
+	return r.frame
 }
 
 // arrive takes a call's reply. It may run after the round has ended, so it does not touch it.
@@ -273,6 +278,9 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		}
 		if len(d.round.parcel(id).items) > 0 { // A shard with no room takes a probe.
 			d.window.noteCommit(id)
+		}
+		if o.Recall != 0 {
+			d.round.noteRecall(id, o)
 		}
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:

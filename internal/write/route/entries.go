@@ -107,13 +107,15 @@ func (r *writeBatch) encode() {
 	for id := range r.pending.all() {
 		p := &r.parcels[id]
 		r.builder.Reset()
+		r.checks.beginEntry(id)
 		for _, it := range p.items {
 			if at+ahead < len(r.items) {
 				r.prefetch(r.items[at+ahead])
 			}
-			r.parts[it.part].add(&r.builder, it)
+			r.parts[it.part].add(&r.builder, &r.checks, it)
 			at++
 		}
+		p.shares = extent{uint32(r.checks.from), uint32(len(r.checks.shares))}
 		r.encoded = r.builder.Append(r.encoded)
 		r.next[id] = uint32(len(r.encoded))
 	}
@@ -139,19 +141,25 @@ func (r *writeBatch) prefetch(it item) {
 }
 
 // add adds one of r's items to an entry.
-func (r *Request) add(b *batch.Builder, it item) {
+func (r *Request) add(b *batch.Builder, c *checks, it item) {
 	switch it.kind {
 	case defineItem:
 		d := r.defines[it.from]
 		r.series[d.series].ref = b.Define(d.lset)
 		pin(b, r.layout, d.lset)
 	case floatsItem:
-		r.addFloats(b, r.floats[it.from:it.to])
+		r.addFloats(b, c, it)
 	case histogramItem:
 		h := &r.histograms[it.from]
 		s := &r.series[h.series]
 		b.From(r.sender(s))
-		b.Histogram(s.ref, h.t, h.h, h.fh)
+		ref := s.ref
+		if ref == byKey {
+			ref = c.add(&c.histograms, it.part, h.series, s.key.Series())
+		} else {
+			c.histograms.pass()
+		}
+		b.Histogram(ref, h.t, h.h, h.fh)
 	case descriptionItem:
 		d := &r.descriptions[it.from]
 		b.Metadata(d.Name, d.Metadata.Metadata)
@@ -162,13 +170,18 @@ func (r *Request) add(b *batch.Builder, it item) {
 	}
 }
 
-func (r *Request) addFloats(b *batch.Builder, floats []floatSample) {
-	claimed := r.claims.body != nil
+func (r *Request) addFloats(b *batch.Builder, c *checks, it item) {
+	floats, claimed := r.floats[it.from:it.to], r.claims.body != nil
 	if !claimed {
 		b.From(r.sender(nil))
 	}
 	for i := range floats {
 		f := &floats[i]
+		if f.short != 0 {
+			b.Float(c.add(&c.floats, it.part, f.series, batch.SeriesKey{Short: f.short, Tail: uint64(f.ref)}), f.t, f.v)
+			continue
+		}
+		c.floats.pass()
 		ref := f.ref
 		if ref == noRef || claimed {
 			s := &r.series[f.series]

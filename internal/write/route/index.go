@@ -13,11 +13,11 @@ type stripe struct {
 	used  int
 }
 
-func (x *keyIndex) stripe(k Key) *stripe { return &x[k.b>>(64-stripeBits)] }
+func (x *keyIndex) stripe(k Key) *stripe { return &x[k.B>>(64-stripeBits)] }
 
-func slotOf(k Key, pos uint32) uint64 { return k.a&^0xffff_ffff | uint64(pos+1) }
+func slotOf(k Key, pos uint32) uint64 { return k.A&^0xffff_ffff | uint64(pos+1) }
 
-// home takes a slot or a Key.a.
+// home takes a slot or a Key.A.
 func (s *stripe) home(slot uint64) int { return int(slot >> 32 * uint64(len(s.slots)) >> 32) }
 
 func (s *stripe) after(i int) int {
@@ -31,8 +31,8 @@ func (s *stripe) after(i int) int {
 // find returns the first position that may be k's and that is accepted.
 func (x *keyIndex) find(k Key, accept func(pos uint32) bool) (pos uint32, ok bool) {
 	s := x.stripe(k)
-	for i := s.home(k.a); s.used > 0 && s.slots[i] != 0; i = s.after(i) {
-		if pos := uint32(s.slots[i]) - 1; s.slots[i]>>32 == k.a>>32 && accept(pos) {
+	for i := s.home(k.A); s.used > 0 && s.slots[i] != 0; i = s.after(i) {
+		if pos := uint32(s.slots[i]) - 1; s.slots[i]>>32 == k.A>>32 && accept(pos) {
 			return pos, true
 		}
 	}
@@ -42,7 +42,7 @@ func (x *keyIndex) find(k Key, accept func(pos uint32) bool) (pos uint32, ok boo
 // touch brings where k belongs into the cache.
 func (x *keyIndex) touch(k Key) {
 	if s := x.stripe(k); s.used > 0 {
-		atomic.LoadUint64(&s.slots[s.home(k.a)]) // the compiler would drop a plain load
+		atomic.LoadUint64(&s.slots[s.home(k.A)]) // the compiler would drop a plain load
 	}
 }
 

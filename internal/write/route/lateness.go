@@ -61,7 +61,7 @@ func (l *lateness) usual(sender Key, age time.Duration, now time.Time) time.Dura
 func (r *Request) leastKey() Key {
 	least := r.series[0].key
 	for i := range r.series {
-		if key := r.series[i].key; key.a < least.a {
+		if key := r.series[i].key; key.A < least.A {
 			least = key
 		}
 	}

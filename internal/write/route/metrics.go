@@ -19,7 +19,7 @@ func newMetrics(reg prometheus.Registerer, series *table) metrics {
 	opts := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: "tidemark_write_" + name, Help: help}
 	}
-	f.NewGaugeFunc(prometheus.GaugeOpts(opts("known_series", "Series whose shard and ref this gateway remembers.")),
+	f.NewGaugeFunc(prometheus.GaugeOpts(opts("known_series", "Series of OTLP and of loads whose shard and ref this gateway remembers.")),
 		func() float64 { return float64(series.len()) })
 	samples := f.NewCounterVec(opts("samples_total", "Samples acknowledged."), []string{"type"})
 	return metrics{

@@ -92,7 +92,7 @@ func (r *Request) untoldEpochs() (news []placement.Pod, noted uint64) {
 	return news, m.noted
 }
 
-// untoldMoves returns what the news lacks about the request's metrics. A gateway's first write to a metric's new shards defines its series.
+// untoldMoves returns what the news lacks about the request's metrics. The first write to a metric's new shards defines its series, or meets a recall.
 func (r *Request) untoldMoves() []placement.Pod {
 	if len(r.layout.Grids) == 0 || len(r.defines) == 0 {
 		return nil

@@ -16,11 +16,11 @@ func (r *Request) rejectOvertaking() {
 	}
 	var filter [1024]uint64 // of the histograms' keys
 	for _, h := range r.histograms {
-		hash := r.series[h.series].key.b
+		hash := r.series[h.series].key.B
 		filter[hash/64%uint64(len(filter))] |= 1 << (hash % 64)
 	}
 	suspect := func(f floatSample) bool {
-		hash := r.series[f.series].key.b
+		hash := r.series[f.series].key.B
 		return filter[hash/64%uint64(len(filter))]&(1<<(hash%64)) != 0
 	}
 	if !slices.ContainsFunc(r.floats[r.histograms[0].after:], suspect) {

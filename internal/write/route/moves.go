@@ -74,11 +74,13 @@ func (r *Request) followMoves() {
 	}
 }
 
-// takeOtherGrids takes out the parts that were routed by other grids than the first. An entry pins one version of a metric, so
-// those need a round of their own.
-func takeOtherGrids(parts []part) (same, others []part) {
-	grids := parts[0].layout.Grids
-	return takeOut(parts, func(p part) bool { return !sameGrids(p.layout.Grids, grids) })
+// takeUnlike takes out the parts that need a round of their own. An entry pins one version of a metric, so that is those
+// routed by other grids than the first. And a frame is keyed as a whole or not at all.
+func takeUnlike(parts []part) (same, others []part) {
+	first := parts[0].Request
+	return takeOut(parts, func(p part) bool {
+		return !sameGrids(p.layout.Grids, first.layout.Grids) || p.isKeyed() != first.isKeyed()
+	})
 }
 
 // pin tells the shard by which grid a series was placed, if the entry names it by its labels or key.

@@ -33,7 +33,7 @@ type bulletin struct {
 func (r *Request) announce() error {
 	epochs, noted := r.untoldEpochs()
 	milestones := slices.Concat(epochs, r.untoldMoves())
-	news := append(r.newsOfSeries(), milestones...)
+	news := slices.Concat(r.newsOfSeries(), r.newsOfRecalls(), milestones)
 	if len(news) == 0 {
 		return nil
 	}

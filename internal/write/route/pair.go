@@ -69,12 +69,16 @@ func (r *Request) sender(s *series) batch.Sender {
 	return batch.Sender{}
 }
 
-// keyByOrigin tells apart the series that have the same bytes, but to which the URL or a new --replica-label gives other labels.
-func (r *Request) keyByOrigin() {
+func (r *Request) readReplicaLabels() {
 	r.replicaLabels = nil
 	if !r.keepLabel {
 		r.replicaLabels = r.w.ReplicaLabels()
 	}
+}
+
+// keyByOrigin tells apart the series that have the same bytes, but to which the URL or a new --replica-label gives other labels.
+func (r *Request) keyByOrigin() {
+	r.readReplicaLabels()
 	isPlain := !r.keepLabel && !r.history && r.replicaName == ""
 	if isPlain && len(r.replicaLabels) == 0 {
 		return

@@ -9,7 +9,7 @@ import (
 )
 
 // Resolve finds each series' shard, asking body for the labels of new ones. The
-// request keeps body, but Commit needs it only when something goes wrong. After
+// request keeps body, but Commit needs it only for series that a shard does not know. After
 // an error nothing has been stored.
 func (r *Request) Resolve(body Body) error {
 	if r.unjudged {
@@ -22,11 +22,15 @@ func (r *Request) Resolve(body Body) error {
 	r.body = body
 	r.decoded = len(r.floats)
 	r.claims.body, _ = body.(ClaimingBody)
-	r.rejectOvertaking()
-	r.keyByOrigin()
 	r.keyByTenant()
+	if !r.isKeyed() {
+		r.keyByOrigin()
+		r.w.series.lookUp(r.series)
+	} else if err := r.placeByLabels(); err != nil {
+		return err
+	}
+	r.rejectOvertaking()
 	r.spend()
-	r.w.series.lookUp(r.series)
 	_, err := r.defineUntil(r.Full)
 	if err := errors.Join(err, r.resolveMetadata()); err != nil {
 		return err

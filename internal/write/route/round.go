@@ -24,15 +24,18 @@ type writeBatch struct {
 	left    int      // parts not given back
 	parcels []parcel // by shard; zero unless it is pending
 	pending shardSet
-	anyOne  bool   // the first commit ends it
+	anyOne  bool // the first commit ends it
+	keyed   bool
+	checks  checks
 	items   []item // backs every parcel.items
 	encoded []byte // backs every parcel.entry
 
 	// Memory that is kept for the next round.
 	builder  batch.Builder
 	unsorted []item
-	next     []uint32 // by shard; zero between the steps of build
-	frame    []byte   // the last that was sent
+	next     []uint32   // by shard; zero between the steps of build
+	frame    []byte     // the last that was sent
+	keys     batch.Keys // of that frame
 	reply    batch.Reply
 }
 
@@ -40,6 +43,7 @@ type writeBatch struct {
 type parcel struct {
 	items   []item
 	entry   []byte
+	shares  extent // in checks
 	fence   uint64
 	attempt attempt
 }
@@ -73,7 +77,7 @@ func (w *Writer) runRound(parts []part, phased bool) {
 	if len(parts) == 0 {
 		return
 	}
-	parts, others := takeOtherGrids(parts)
+	parts, others := takeUnlike(parts)
 	if len(others) > 0 {
 		w.running.Go(func() { w.runRound(others, phased) })
 	}
@@ -103,6 +107,8 @@ func (r *writeBatch) build(parts []part, fences fenceList) {
 	r.cursors = append(r.cursors[:0], make([]int, len(parts))...)
 	r.pending = r.pending.emptied(shards)
 	r.touched = r.touched.emptied(64 * len(r.pending) * len(parts))
+	r.keyed = parts[0].isKeyed()
+	r.checks.reset(parts)
 	r.sortItems()
 	r.encode()
 	for id := range r.pending.all() {

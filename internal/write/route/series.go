@@ -55,9 +55,16 @@ func (w *Writer) writePiece(ctx context.Context, piece computed, size int64, sin
 	req.OnReject = onReject
 	req.From(Origin{KeepLabel: true}) // A rule is no replica of a pair, whatever its labels are.
 	var encoded []byte
+	keyer := req.Keyer()
 	for i, s := range piece {
-		encoded = s.Metric.Bytes(encoded)
-		req.Series(w.hasher.Sum(encoded).With(computedKeys), uint32(i))
+		if keyer != nil {
+			req.Series(Key{}, uint32(i))
+			s.Metric.Range(func(l labels.Label) { keyer.Add(l.Name, l.Value, keyer.hasher.Label(l.Name, l.Value)) })
+			keyer.End()
+		} else {
+			encoded = s.Metric.Bytes(encoded)
+			req.Series(w.hasher.Sum(encoded).With(computedKeys), uint32(i))
+		}
 		for _, p := range s.Floats {
 			req.Float(p.T, p.F)
 		}

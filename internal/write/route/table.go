@@ -56,11 +56,11 @@ type entry struct {
 	ref batch.Ref
 }
 
-func (e *entry) key() Key { return Key{e.a, uint64(e.b) << 32} }
+func (e *entry) key() Key { return Key{A: e.a, B: uint64(e.b) << 32} }
 
 func (e *entry) set(stored Key, ref batch.Ref, use uint32) {
-	e.a = stored.a
-	e.b = uint32(stored.b >> 32)
+	e.a = stored.A
+	e.b = uint32(stored.B >> 32)
 	e.ref = ref
 	e.use.Store(use)
 }
@@ -71,8 +71,8 @@ type place struct {
 	shard cluster.ShardID
 }
 
-// stored returns the part of k that an entry has.
-func (k Key) stored() Key { return Key{k.a | 1, k.b >> 32 << 32} }
+// storedKey returns the part of k that an entry has.
+func storedKey(k Key) Key { return Key{A: k.A | 1, B: k.B >> 32 << 32} }
 
 func (t *table) at(pos uint32) *entry { return &t.pages[pos/pageLen][pos%pageLen] }
 
@@ -100,7 +100,7 @@ func (t *table) use(e *entry) place {
 func (t *table) get(k Key) place {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	if pos, ok := t.find(k.stored()); ok {
+	if pos, ok := t.find(storedKey(k)); ok {
 		return t.use(t.at(pos))
 	}
 	return place{ref: noRef}
@@ -124,7 +124,7 @@ func (t *table) lookUpSome(list []series) (searched int) {
 	var ahead []entry // the rest of the page of the last that was found
 	for i, wrong, last := 0, 0, uint32(0); i < len(list); i++ {
 		s := &list[i]
-		k := s.key.stored()
+		k := storedKey(s.key)
 		if len(ahead) > 0 && ahead[0].key() == k {
 			s.place, ahead, wrong = t.use(&ahead[0]), ahead[1:], 0
 			continue
@@ -147,11 +147,11 @@ func (t *table) lookUpSome(list []series) (searched int) {
 
 func (t *table) prefetch(list []series) {
 	for i := range list {
-		t.index.touch(list[i].key.stored())
+		t.index.touch(storedKey(list[i].key))
 	}
 	likely := make([]uint32, 0, prefetchRun)
 	for i := range list {
-		if pos, ok := t.index.find(list[i].key.stored(), func(uint32) bool { return true }); ok {
+		if pos, ok := t.index.find(storedKey(list[i].key), func(uint32) bool { return true }); ok {
 			likely = append(likely, pos)
 		}
 	}
@@ -165,7 +165,7 @@ func (t *table) put(list ...series) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := range list {
-		k, p := list[i].key.stored(), list[i].place
+		k, p := storedKey(list[i].key), list[i].place
 		pos, found := t.find(k)
 		if !found {
 			if t.keys >= maxKeys || (t.limit > 0 && t.keys >= t.limit) {
@@ -207,7 +207,7 @@ func (t *table) reorder(list []series) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := 0; i < len(list) && t.moved < t.keys/4; i++ {
-		if pos, ok := t.find(list[i].key.stored()); ok {
+		if pos, ok := t.find(storedKey(list[i].key)); ok {
 			t.move(pos)
 			t.moved++
 		}

@@ -19,10 +19,11 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/suite"
+	"harborline.example/tidemark/internal/write/keys"
 )
 
 func numbered(n int) []series {
-	h, list := newHasher(), make([]series, n)
+	h, list := keys.NewHasher("secret"), make([]series, n)
 	for i := range list {
 		list[i] = series{key: h.Sum(binary.AppendUvarint(nil, uint64(i))), place: place{batch.Ref(i), cluster.ShardID(i % 1024)}}
 	}
@@ -60,8 +61,8 @@ func TestTableAgreesWithAMap(t *testing.T) {
 		var tab table
 		all, known, lastUse := numbered(1500), map[Key]place{}, map[Key]int{}
 		for i := range all { // so that stripes fill, and collide
-			all[i].key.b >>= stripeBits - 1
-			all[i].key.a &= 0xfff0_0000_ffff_ffff
+			all[i].key.B >>= stripeBits - 1
+			all[i].key.A &= 0xfff0_0000_ffff_ffff
 		}
 		period, rng := 0, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		for range 60 {
@@ -134,7 +135,7 @@ func BenchmarkLookUp(b *testing.B) {
 func BenchmarkHash(b *testing.B) {
 	for name, data := range map[string][]byte{"12": make([]byte, 12), "200": make([]byte, 200), "300": make([]byte, 300)} {
 		b.Run("nh/"+name, func(b *testing.B) {
-			for h := newHasher(); b.Loop(); {
+			for h := keys.NewHasher("secret"); b.Loop(); {
 				h.Sum(data)
 			}
 		})

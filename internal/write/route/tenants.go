@@ -39,7 +39,7 @@ func (r *Request) keyByTenant() {
 		return
 	}
 	key := r.w.hasher.Sum([]byte(r.scope)).With(tenantSpace)
-	for i := range r.series {
+	for i := 0; i < len(r.series) && !r.isKeyed(); i++ {
 		r.series[i].key = r.series[i].key.Then(key)
 	}
 	for i := range r.announced {

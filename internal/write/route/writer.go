@@ -1,8 +1,9 @@
 // Package route takes samples from a gateway's decoders to the shards' primaries.
 //
-// A decoder fills a Request, naming each series by a Key. The Writer remembers
-// which shard and ref a key stands for, so labels are built, validated and sent
-// only for a series that it does not know. Requests that wait together form a
+// A decoder fills a Request, naming each series by a Key. Labels are built, validated
+// and sent only for a series that is not known. In a keyed request it is the primary
+// that knows (see Keyer). For OTLP, for loads, and below level.Grown, the Writer
+// remembers which shard and ref a key stands for. Requests that wait together form a
 // round, which sends one frame to each node and follows failovers until every
 // entry has committed.
 //
@@ -14,6 +15,7 @@ package route
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -26,6 +28,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/write/keys"
 )
 
 const (
@@ -36,6 +39,13 @@ const (
 	minRequestLimit = 16 << 20
 	// defaultTimeout outlasts a failover and is half of Prometheus' timeout.
 	defaultTimeout = 15 * time.Second
+)
+
+type (
+	// Key is a hash of whatever a decoder has for a series' labels. One series may have several keys, but two must not share one.
+	Key = keys.Key
+	// Hasher makes keys.
+	Hasher = keys.Hasher
 )
 
 // Source supplies the cluster map. All its maps are of one cluster.
@@ -108,6 +118,9 @@ type Writer struct {
 
 	replicaLabels atomic.Pointer[replicaLabels]
 
+	clusterHasher atomic.Pointer[clusterHasher]
+	lessons       lessons
+
 	series    table
 	described table // the metadata that the shards have
 	families  families
@@ -133,14 +146,14 @@ func New(cfg Config) *Writer {
 	if cfg.AgreedNow == nil {
 		cfg.AgreedNow = cfg.Now
 	}
-	keys := int(2 * cfg.Memory / keyBytes)
+	tableKeys := int(2 * cfg.Memory / keyBytes)
 	cfg.Memory = min(cfg.Memory, usefulMemory)
-	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: newHasher(), memory: semaphore.NewWeighted(cfg.Memory)}
+	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: keys.NewHasher(rand.Text()), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.spare, w.overdraft = semaphore.NewWeighted(cfg.Memory/4), semaphore.NewWeighted(w.overdraftLimit())
 	w.window.main, w.window.second = semaphore.NewWeighted(windowPerMember), semaphore.NewWeighted(windowPerMember)
 	w.uploadQueue = uploadQueue{capacity: cfg.Memory / 2, bodies: map[*arrival]bool{}}
 	w.uploadQueue.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, capacity: spoolBytes, logger: cfg.Logger}
-	w.series.limit, w.described.limit = keys+1, keys/16+1
+	w.series.limit, w.described.limit = tableKeys+1, tableKeys/16+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(writeBatch) }

@@ -17,7 +17,9 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/write/keys"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -32,6 +34,8 @@ type Cluster struct {
 	Relays bool
 	// RefuseNew makes the nodes refuse every series that an entry defines, as if their limit were 1000.
 	RefuseNew bool
+	// Refuses, if set, picks entries for the nodes to refuse.
+	Refuses func(entry []byte) bool
 	// Discard makes the nodes ignore samples, for benchmarks of the gateway.
 	Discard bool
 	// Apply, if set, takes the place of the model's shards. It is called for one entry at a time, but for news, which may outlast its write.
@@ -48,6 +52,8 @@ type Cluster struct {
 	metadata  []batch.Metadata
 	exemplars []string
 	counts    Counts
+	tables    map[cluster.ShardID]*keys.Table
+	recalls   map[cluster.ShardID]uint32
 }
 
 // Sample names a sample by its series, as labels.Labels prints it, and its time.
@@ -66,12 +72,20 @@ func New(nodes int) *Cluster { return NewWithLayout(nodes, placement.Default()) 
 func NewWithLayout(nodes int, layout placement.Layout) *Cluster {
 	c := &Cluster{changed: make(chan struct{}), refs: map[string]batch.Ref{}, series: map[batch.Ref]string{}, samples: map[Sample]string{}}
 	c.m = &cluster.Map{Layout: layout, Members: map[cluster.ID]cluster.Member{}}
+	c.tables = map[cluster.ShardID]*keys.Table{}
 	for i := range c.m.Layout.Shards {
 		id := cluster.ID(fmt.Sprint("n", i%nodes))
 		backup := cluster.ID(fmt.Sprint("n", (i+1)%nodes))
 		c.m.Members[id] = cluster.Member{ID: id, Address: string(id), Role: cluster.Node, State: cluster.Up}
 		c.m.Shards = append(c.m.Shards, cluster.Shard{View: cluster.View{Epoch: 1, Primary: id, InSync: []cluster.ID{id, backup}}})
 	}
+	return c
+}
+
+// UseKeys raises the cluster to the level at which its nodes resolve series' keys.
+func (c *Cluster) UseKeys() *Cluster {
+	c.m.Reached = level.Grown
+	c.m.KeySecret = "secret"
 	return c
 }
 
@@ -151,6 +165,13 @@ func (c *Cluster) Retire() {
 	clear(c.series)
 }
 
+// Recall makes a shard answer as if its keys had just come from the store.
+func (c *Cluster) Recall(id cluster.ShardID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recalls = map[cluster.ShardID]uint32{id: 7}
+}
+
 // Start implements route.Caller.
 func (c *Cluster) Start(node string, m rpc.Method, req []byte, _ func(rpc.Offer), done func([]byte, error)) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -177,11 +198,16 @@ func (c *Cluster) call(ctx context.Context, before func(context.Context, string)
 		node, req = string(relay.To), relay.Frame
 	}
 	var frame batch.Frame
-	if err := frame.Decode(req); err != nil {
+	sentKeys, err := frame.DecodeKeyed(req)
+	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	cuts, err := c.resolveLocked(frame, sentKeys)
+	if err != nil {
+		return nil, err
+	}
 	c.counts.Frames++
 	c.counts.Bytes += len(req)
 	reply := make(batch.Reply, len(frame))
@@ -196,6 +222,8 @@ func (c *Cluster) call(ctx context.Context, before func(context.Context, string)
 		switch {
 		case c.m.Shards[e.Shard].View.Primary != cluster.ID(node):
 			reply[i].Status = batch.NotPrimary
+		case c.Refuses != nil && c.Refuses(e.Data):
+			reply[i].Status = batch.Refused
 		case len(b.News) == 0 && c.Apply != nil:
 			reply[i] = batch.Outcome{Status: batch.Committed, Result: c.Apply(e.Shard, e.Data)}
 		case c.RefuseNew && len(b.Defines) > 0:
@@ -213,11 +241,47 @@ func (c *Cluster) call(ctx context.Context, before func(context.Context, string)
 		default:
 			reply[i] = batch.Outcome{Status: batch.Committed, Result: c.applyLocked(e.Shard, &b)}
 		}
+		if cuts[i] != nil && reply[i].Status == batch.Committed {
+			reply[i].Result = cuts[i].Restore(reply[i].Result, reply[i].Result.Limit)
+		}
+		if sentKeys != nil {
+			reply[i].Recall = c.recalls[e.Shard]
+		}
 	}
 	if len(reply) > 0 {
 		reply[0].Sent = time.Now().Add(c.Ahead[node]).UnixMicro()
 	}
 	return reply.Append(nil), nil
+}
+
+// resolveLocked gives the entries of a keyed frame their refs, and returns what it has cut from each.
+func (c *Cluster) resolveLocked(frame batch.Frame, sent *batch.Keys) ([]*batch.Cut, error) {
+	cuts := make([]*batch.Cut, len(frame))
+	if sent == nil {
+		return cuts, nil
+	}
+	tableOf := func(id cluster.ShardID) *keys.Table {
+		if c.tables[id] == nil {
+			c.tables[id] = new(keys.Table)
+		}
+		return c.tables[id]
+	}
+	for _, lesson := range sent.Lessons {
+		tableOf(lesson.Shard).Learn(lesson.Series)
+		if lesson.Recall == c.recalls[lesson.Shard] {
+			delete(c.recalls, lesson.Shard)
+		}
+	}
+	entries, err := new(keys.Resolver).Resolve(frame, sent.Checks, func(i int) *keys.Table { return tableOf(frame[i].Shard) })
+	for i, e := range entries {
+		frame[i].Data, cuts[i] = e.Data, e.Cut
+		if e.Data == nil {
+			var b batch.Builder
+			b.Floats(e.Floats)
+			frame[i].Data = b.Append(nil)
+		}
+	}
+	return cuts, err
 }
 
 // applyLocked panics if the gateway sent anything to the wrong shard.

@@ -12,6 +12,9 @@
 //     that sample, and is in the list; or it had retired, and was defined again for that sample;
 //   - otherwise its news comes later, and had committed before the sample was acknowledged.
 //
+// A new primary takes samples by key for series that may have had no news. The news then tells of that recall instead, and
+// the lists from before it count the shard as having every pod and any metric.
+//
 // A shard needs no news until its log says so, and gives no list until that has committed (batch.Listing). A series that was
 // defined without news was therefore defined before the list was asked for.
 //
@@ -62,6 +65,9 @@ type Index struct {
 	metrics    metricsState
 	epochs     atomic.Pointer[Epochs] // replaced under mu
 	moves      map[placement.Pod]bool // that the news has told of
+	// recalls has, for each shard, when the news last told of its recall. lastRecall is the latest of those.
+	recalls    map[cluster.ShardID]uint64
+	lastRecall uint64
 }
 
 type item struct {
@@ -125,6 +131,9 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 		if p.IsAboutMetrics() {
 			x.metrics.hear(p)
 		}
+		if shard, ok := p.MaybeRecall(); ok {
+			x.hearRecall(cluster.ShardID(shard))
+		}
 		if !p.IsAboutPod() {
 			continue
 		}
@@ -137,6 +146,24 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 			known[0] = item{placement.Pod{Name: p.Name}, x.heard}
 		}
 	}
+}
+
+func (x *Index) hearRecall(id cluster.ShardID) {
+	if x.recalls == nil {
+		x.recalls = map[cluster.ShardID]uint64{}
+	}
+	x.recalls[id] = x.heard
+	x.lastRecall = x.heard
+	x.metrics.hear(placement.NewsOfDeletion()) // which stands for a metric that nobody knows
+}
+
+// recalledSince returns the shards of a metric that may have pods which neither its list nor the news has.
+func (x *Index) recalledSince(s Selector, l *list) []cluster.ShardID {
+	if x.lastRecall <= l.heard {
+		return nil
+	}
+	all := s.Directory.AppendShardsOf(nil, s.Metric, placement.Pod{})
+	return slices.DeleteFunc(all, func(id cluster.ShardID) bool { return x.recalls[id] <= l.heard })
 }
 
 func (x *Index) age(now time.Duration) {
@@ -219,7 +246,7 @@ func (x *Index) Guess(s Selector) (g *Guess, stale bool) {
 	if l == nil || l.from > s.From || l.route != s.Directory.StampOfMetric(s.Metric) {
 		return nil, true
 	}
-	return &Guess{Shards: x.shardsOf(s, l), of: s, list: l}, l.generation < x.generation
+	return &Guess{Shards: x.shardsOf(s, l), of: s, list: l}, l.generation < x.generation || len(x.recalledSince(s, l)) > 0
 }
 
 // Holds reports whether the news so far has added no shard to g.
@@ -236,6 +263,7 @@ func (x *Index) Holds(g *Guess) bool {
 
 func (x *Index) shardsOf(s Selector, l *list) []cluster.ShardID {
 	shards := append(make([]cluster.ShardID, 0, 8), s.Shards...)
+	shards = append(shards, x.recalledSince(s, l)...)
 	for _, pod := range s.Names {
 		i, _ := slices.BinarySearch(l.sightings, shardapi.SightingOf(pod, 0))
 		for ; i < len(l.sightings) && l.sightings[i].Of(pod); i++ {

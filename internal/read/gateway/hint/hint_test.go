@@ -33,6 +33,7 @@ type sim struct {
 	acked  []sample
 
 	manyMetrics           bool // which come and go, and are selected by patterns
+	recalls               bool // Some series get no news but that of their shard's recall.
 	held, failed, skipped int
 }
 
@@ -71,7 +72,9 @@ func (s *sim) write() []func() {
 		}
 	}, func() {
 		news := placement.NewsOf(x.lset)
-		if defined {
+		if defined && s.recalls && s.IntN(30) == 0 {
+			s.newsShard().Entry(batch.News([]placement.Pod{placement.NewsOfRecall(s.m.ShardOf(x.lset))}))
+		} else if defined {
 			s.newsShard().Entry(batch.News(append(news[:], placement.NewsOfMetric(x.lset.Get("__name__")))))
 		}
 	}, func() {
@@ -218,10 +221,10 @@ func (s *sim) step() {
 }
 
 func TestAGuessThatHoldsMissesNoAcknowledgedSample(t *testing.T) {
-	for seed := range uint64(14) {
+	for seed := range uint64(18) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s := &sim{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, refs: map[string]batch.Ref{}, manyMetrics: seed >= 8}
+			s := &sim{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, refs: map[string]batch.Ref{}, manyMetrics: seed >= 8 && seed < 16, recalls: seed >= 14}
 			s.m.Layout = placement.Layout{Shards: 64, Spread: 24, Bundled: seed%2 == 0}
 			if s.manyMetrics {
 				s.m.Layout.Spread = 2

@@ -10,6 +10,7 @@
 package leader
 
 import (
+	"crypto/rand"
 	"slices"
 	"time"
 
@@ -206,6 +207,9 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 	d.next.SettleBucket()
 	l.publishGrids(d.next)
 	raiseLevel(d.next, d.old == nil)
+	if d.next.Level() >= level.Grown && d.next.KeySecret == "" {
+		d.next.KeySecret = rand.Text()
+	}
 	l.moveFloor(now, d.next)
 	l.commits.record(d.next, l.clock)
 	d.assign = l.assignment(now, d.next)

@@ -1,15 +1,15 @@
-package route
+package keys
 
 import (
-	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 )
 
-// Key is a 128-bit hash of whatever a decoder has for a series' labels. One
-// series may have several keys, but two series must not share one.
-type Key struct{ a, b uint64 }
+// Key is a 128-bit hash under a secret.
+type Key struct{ A, B uint64 }
 
 // Hasher makes keys under a secret, so senders cannot aim for a collision.
 type Hasher struct{ secret *secret }
@@ -23,20 +23,16 @@ type secret struct {
 	rounds [3]uint64
 }
 
-func newHasher() Hasher {
+// NewHasher returns the same Hasher for the same text, on any machine.
+func NewHasher(text string) Hasher {
+	random := rand.NewChaCha8(sha256.Sum256([]byte(text)))
 	s := new(secret)
 	for i := range s.words {
-		s.words[i] = [2]uint64{randomWord(), randomWord()}
+		s.words[i] = [2]uint64{random.Uint64(), random.Uint64()}
 	}
-	s.length = randomWord()
-	s.rounds = [3]uint64{randomWord(), randomWord(), randomWord()}
+	s.length = random.Uint64()
+	s.rounds = [3]uint64{random.Uint64(), random.Uint64(), random.Uint64()}
 	return Hasher{s}
-}
-
-func randomWord() uint64 {
-	var b [8]byte
-	_, _ = rand.Read(b[:]) // It never fails.
-	return binary.LittleEndian.Uint64(b[:])
 }
 
 // Sum returns the key of p.
@@ -96,8 +92,8 @@ func mix(x, key uint64) uint64 {
 // zero Key is the empty sequence. Each half is a bijection in either argument.
 func (k Key) Then(next Key) Key {
 	return Key{
-		bits.RotateLeft64((k.a^next.a)*0x9e3779b97f4a7c15, 29),
-		bits.RotateLeft64((k.b^next.b)*0xc2b2ae3d27d4eb4f, 31),
+		bits.RotateLeft64((k.A^next.A)*0x9e3779b97f4a7c15, 29),
+		bits.RotateLeft64((k.B^next.B)*0xc2b2ae3d27d4eb4f, 31),
 	}
 }
 

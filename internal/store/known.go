@@ -1,0 +1,59 @@
+package store
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster/widen"
+)
+
+// EachWritable visits the live series and streams that a sender may write by ref without defining them. That leaves out those
+// of a metric that is moving, and loaded ones, whose first sender must ask its tenant's quota. visit runs without the lock.
+func (sh *Shard) EachWritable(visit func(batch.Ref, labels.Labels)) {
+	type writable struct {
+		ref  batch.Ref
+		lset labels.Labels
+	}
+	some := make([]writable, 0, viewLen)
+	for from, more := uint32(0), true; more; from += viewLen {
+		some, more = some[:0], false
+		sh.reading(func() {
+			if sh.err != nil {
+				return
+			}
+			more = int(from) < len(sh.live.places)
+			for slot := from; slot < from+viewLen; slot++ {
+				if sh.live.has(slot) && sh.isWritable(slot) {
+					some = append(some, writable{sh.live.id(slot).ref, sh.live.labels(slot)})
+				}
+			}
+		})
+		for _, s := range some {
+			visit(s.ref, s.lset)
+		}
+	}
+}
+
+func (sh *Shard) isWritable(slot uint32) bool {
+	s := sh.live.at(slot)
+	if at, loaded := sh.loaded[slot]; loaded && at == s.newest {
+		return false
+	}
+	if s.is(aStream) {
+		s = sh.state.seriesOf(slot)
+	}
+	return sh.moves.State.AdmitRef(sh.live.metrics[s.metric].name) == widen.Proceed
+}
+
+// Retired returns those of some refs that name no live series. It reuses the list.
+func (sh *Shard) Retired(refs []batch.Ref) (retired []batch.Ref) {
+	sh.reading(func() {
+		retired = refs[:0]
+		for _, ref := range refs {
+			if sh.err == nil && sh.live.byRef(ref) == nil {
+				retired = append(retired, ref)
+			}
+		}
+	})
+	return retired
+}
