@@ -161,7 +161,9 @@ func Inspect(entry []byte) (Outline, error) { return walk(wire.NewReader(entry),
 func IsNews(entry []byte) bool { return len(entry) > 1 && entry[1] == kindNews }
 
 // MayDefine reports whether entry, which need not be checked, may define a series.
-func MayDefine(entry []byte) bool { return len(entry) > 2 && entry[1] != kindNews && entry[2] != 0 }
+func MayDefine(entry []byte) bool {
+	return len(entry) > 2 && entry[1] != kindNews && entry[1] != kindFloats && entry[1] != kindKeyedFloats && entry[2] != 0
+}
 
 // PrimaryOnly reports whether entry is of a kind that no gateway may send.
 func PrimaryOnly(entry []byte) bool {
@@ -227,6 +229,12 @@ func walk(r *wire.Reader, entry []byte, b *Batch) (_ Outline, err error) {
 		if b != nil {
 			b.Step = step
 		}
+	case kindFloats, kindKeyedFloats:
+		into := b
+		if b == nil {
+			into = new(Batch)
+		}
+		into.Floats, err = readPacked(into.Floats, r.Bytes(), kind == kindKeyedFloats)
 	case kindSamples, kindPaired:
 		var floats, histograms int
 		defines, labelBytes = readDefines(r, b)

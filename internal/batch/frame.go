@@ -104,7 +104,7 @@ func (f *Frame) DecodeKeyed(data []byte) (*Keys, error) {
 	entries := make([]Entry, 0, in.CountOf(frameEntry))
 	var keys *Keys
 	for field := range in.Fields() {
-		if keys == nil && (field == frameChecks || field == frameLesson) {
+		if keys == nil && (field == frameChecks || field == frameLesson || field == frameTime) {
 			keys = new(Keys)
 		}
 		switch field {
@@ -112,6 +112,8 @@ func (f *Frame) DecodeKeyed(data []byte) (*Keys, error) {
 			wire.Extend(&entries).read(in)
 		case frameChecks:
 			keys.Checks = readList(in, (*wire.Reader).Uvarint)
+		case frameTime:
+			keys.Time = in.Varint()
 		case frameLesson:
 			wire.Extend(&keys.Lessons).read(in)
 		default:
@@ -207,13 +209,18 @@ func (r Reply) Append(dst []byte) []byte {
 // Decode replaces r with what Append wrote, and reuses its memory.
 func (r *Reply) Decode(data []byte) error {
 	in := wire.NewReader(data)
-	n := in.CountOf(replyOutcome)
-	outcomes := slices.Grow([]Outcome(*r)[:0], n)
-	clear(outcomes[:n])
+	outcomes := slices.Grow([]Outcome(*r)[:0], in.CountOf(replyOutcome))
 	for f := range in.Fields() {
-		if f == replyOutcome {
-			wire.Extend(&outcomes).read(in)
-		} else {
+		switch f {
+		case replyOutcome:
+			outcomes = append(outcomes, Outcome{})
+			outcomes[len(outcomes)-1].read(in)
+		case replyPlain:
+			for in.Len() > 0 && in.Err() == nil {
+				outcomes = append(outcomes, Outcome{})
+				outcomes[len(outcomes)-1].readPlain(in)
+			}
+		default:
 			in.Skip(f)
 		}
 	}

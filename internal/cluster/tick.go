@@ -17,6 +17,9 @@ const (
 	// WritePhases is the number of instants in a tick.
 	WritePhases = 32
 
+	// ShortTick takes the place of WriteTick in a cluster that is not Large, whose primaries all have the same instant.
+	ShortTick = 20 * time.Millisecond
+
 	largeNodes = 16
 )
 

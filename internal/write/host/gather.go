@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Gathering starts at this many gateways and this many frames a second. One gateway merges its own writes, and sends
+	// In a large cluster, gathering of frames that are not phased starts at this many gateways and this many frames a second. One gateway merges its own writes, and sends
 	// frames that often only for a sender that waits for each reply.
 	busyGateways, busyFrames = 3, 12
 	// Gathered frames go on at each multiple of gatherEvery on the wall clock, so that a backup gets those of all its
@@ -16,6 +16,8 @@ const (
 	gatherEvery = 100 * time.Millisecond
 	// Phased frames go on once there is one for each gateway, or this long after the first.
 	phaseSlack = 20 * time.Millisecond
+	// shortSlack takes its place where the tick is cluster.ShortTick.
+	shortSlack = cluster.ShortTick / 5
 	// gatherBytes is enough work to be worth an fsync of its own.
 	gatherBytes = 1 << 20
 )
@@ -34,7 +36,8 @@ type gatherer struct {
 	second        int64 // of the clock, in which frames have arrived
 	frames, prior int   // in that second, and in the one before
 	counted       *cluster.Map
-	gateways      int // live ones in counted
+	gateways      int  // live ones in counted
+	small         bool // counted is not Large
 }
 
 // offer submits a call, at once or together with the others of its tick.
@@ -46,6 +49,9 @@ func (g *gatherer) offer(c *call, size int, m *cluster.Map) {
 	due, wait := !g.busyLocked(m, now), gatherEvery-now.Sub(now.Truncate(gatherEvery))
 	if c.phased {
 		due, wait = len(g.held) >= g.gateways, phaseSlack
+	}
+	if g.small {
+		wait = shortSlack
 	}
 	due = due || g.bytes >= gatherBytes
 	if until := now.Add(wait); !due && (g.until.IsZero() || until.Before(g.until)) {
@@ -70,8 +76,9 @@ func (g *gatherer) busyLocked(m *cluster.Map, now time.Time) bool {
 	g.frames++
 	if m != g.counted {
 		g.counted, g.gateways = m, m.CountLive(cluster.Gateway)
+		g.small = m != nil && !m.Large()
 	}
-	return g.gateways >= busyGateways && max(g.prior, g.frames) > busyFrames
+	return !g.small && g.gateways >= busyGateways && max(g.prior, g.frames) > busyFrames
 }
 
 func (g *gatherer) release() {

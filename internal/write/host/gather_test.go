@@ -21,8 +21,11 @@ type gathered struct {
 
 // gatherFor offers frames at the given times of each tick for three seconds. It returns
 // the batches of the last second.
-func gatherFor(t *testing.T, phased bool, gateways, frameBytes int, millis ...time.Duration) (batches []gathered) {
+func gatherFor(t *testing.T, nodes int, phased bool, gateways, frameBytes int, millis ...time.Duration) (batches []gathered) {
 	m := &cluster.Map{Members: map[cluster.ID]cluster.Member{"gone": {Role: cluster.Gateway, State: cluster.Down}}}
+	for i := range nodes {
+		m.Members[cluster.ID(fmt.Sprint("n", i))] = cluster.Member{Role: cluster.Node}
+	}
 	for i := range gateways {
 		m.Members[cluster.ID(fmt.Sprint(i))] = cluster.Member{Role: cluster.Gateway, State: cluster.Up}
 	}
@@ -55,20 +58,26 @@ func gatherFor(t *testing.T, phased bool, gateways, frameBytes int, millis ...ti
 
 func TestFramesOfManyGatewaysShareBatches(t *testing.T) {
 	anyTime := []time.Duration{1, 26, 51, 76, 101, 126, 151, 176, 201, 226}
-	shared := gatherFor(t, false, 8, 1000, anyTime...)
+	shared := gatherFor(t, 20, false, 8, 1000, anyTime...)
 	require.Len(t, shared, 10)
 	for _, b := range shared {
 		require.Equal(t, 4, b.frames)
 		require.LessOrEqual(t, b.wait, gatherEvery)
 	}
-	require.Len(t, gatherFor(t, false, 2, 1000, anyTime...), 40, "few gateways")
-	require.Len(t, gatherFor(t, false, 8, gatherBytes, anyTime...), 40, "large frames")
+	require.Len(t, gatherFor(t, 20, false, 2, 1000, anyTime...), 40, "few gateways")
+	require.Len(t, gatherFor(t, 20, false, 8, gatherBytes, anyTime...), 40, "large frames")
 }
 
 func TestFramesOfOnePhaseGoOnWithTheLast(t *testing.T) {
-	require.Equal(t, slices.Repeat([]gathered{{4, 3 * time.Millisecond}}, 4), gatherFor(t, true, 4, 1000, 0, 1, 2, 3))
-	require.Equal(t, slices.Repeat([]gathered{{2, time.Millisecond}}, 4), gatherFor(t, true, 2, 1000, 0, 1))
-	require.Equal(t, slices.Repeat([]gathered{{3, phaseSlack}}, 4), gatherFor(t, true, 4, 1000, 0, 1, 2), "one gateway sends nothing")
+	require.Equal(t, slices.Repeat([]gathered{{4, 3 * time.Millisecond}}, 4), gatherFor(t, 20, true, 4, 1000, 0, 1, 2, 3))
+	require.Equal(t, slices.Repeat([]gathered{{2, time.Millisecond}}, 4), gatherFor(t, 20, true, 2, 1000, 0, 1))
+	require.Equal(t, slices.Repeat([]gathered{{3, phaseSlack}}, 4), gatherFor(t, 20, true, 4, 1000, 0, 1, 2), "one gateway sends nothing")
+}
+
+func TestInASmallClusterNoFrameWaitsLongerThanTheSlack(t *testing.T) {
+	require.Equal(t, slices.Repeat([]gathered{{1, 0}}, 20), gatherFor(t, 9, false, 8, 1000, 1, 51, 101, 151, 201))
+	require.Equal(t, slices.Repeat([]gathered{{4, 3 * time.Millisecond}}, 4), gatherFor(t, 9, true, 4, 1000, 0, 1, 2, 3))
+	require.Equal(t, slices.Repeat([]gathered{{3, shortSlack}}, 4), gatherFor(t, 9, true, 4, 1000, 0, 1, 2), "one gateway sends nothing")
 }
 
 func TestAPhasedFrameShortensTheWaitOfOthers(t *testing.T) {

@@ -119,6 +119,7 @@ type Host struct {
 	applied    atomic.Bool // some task has been applied since the last tick
 	frames     sync.Pool   // of *replica.Frame
 	resolvers  sync.Pool   // of *keys.Resolver
+	mergers    sync.Pool   // of *merger
 
 	checkpointLog rate.Sometimes // a full disk fails every shard
 	unmappedAt    atomic.Int64   // a time.Duration
@@ -168,6 +169,7 @@ func Start(cfg Config) (*Host, error) {
 		removing: make(chan struct{}, opensAtOnce),
 	}
 	h.resolvers.New = func() any { return new(keys.Resolver) }
+	h.mergers.New = func() any { return new(merger) }
 	h.limit.Store(cfg.MaxLogBytes)
 	h.ballast.path = cfg.BallastFile
 	h.checkpointLog.Interval = checkpointRetry

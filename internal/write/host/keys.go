@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/write/keys"
 )
@@ -82,12 +83,12 @@ func (h *Host) mustRecall(frame batch.Frame) bool {
 	return m == nil || slices.ContainsFunc(frame, func(e batch.Entry) bool { return h.readyKeys(m, e.Shard) == nil })
 }
 
-// resolveKeys takes a keyed frame's lessons, and returns its entries with refs. They last until the call is released.
-func (h *Host) resolveKeys(c *call) ([]keys.Entry, error) {
+// resolveKeys takes a keyed frame's lessons, and gives its entries refs.
+func (h *Host) resolveKeys(c *call, logFull bool) error {
 	m := h.cfg.Control.Map()
-	if m == nil || m.KeySecret == "" {
+	if m == nil || m.Level() < level.Grown || m.KeySecret == "" {
 		h.cfg.Control.Refresh()
-		return nil, fault.Refused("node %s has yet to learn the secret of series' keys", h.cfg.ID)
+		return fault.Refused("node %s has yet to learn the secret of series' keys", h.cfg.ID)
 	}
 	tables := make([]*keyTable, len(c.frame))
 	var lacking []int
@@ -106,7 +107,7 @@ func (h *Host) resolveKeys(c *call) ([]keys.Entry, error) {
 		}
 	}
 	c.resolver = h.resolvers.Get().(*keys.Resolver)
-	entries, err := c.resolver.Resolve(c.frame, c.keys.Checks, func(i int) *keys.Table {
+	entries, err := c.resolver.Resolve(c.frame, c.keys, func(i int) *keys.Table {
 		if tables[i] == nil {
 			return nil
 		}
@@ -114,9 +115,22 @@ func (h *Host) resolveKeys(c *call) ([]keys.Entry, error) {
 		return &tables[i].Table
 	})
 	if err != nil {
-		return nil, fault.Refused("malformed keyed frame: %w", err)
+		return fault.Refused("malformed keyed frame: %w", err)
 	}
-	return entries, nil
+	for i, resolved := range entries {
+		e, w := &c.frame[i], &c.writes[i]
+		switch {
+		case resolved.Data != nil:
+			e.Data, w.keyCut = resolved.Data, resolved.Cut
+		case h.mayMerge(*e, logFull):
+			w.merged, w.floats, w.fence = len(resolved.Floats), resolved.Floats, e.Fence
+		default:
+			var b batch.Builder
+			b.Floats(resolved.Floats)
+			e.Data = b.Append(nil)
+		}
+	}
+	return nil
 }
 
 // runKeys frees the keys of retired series, and those of shards that this node no longer leads.

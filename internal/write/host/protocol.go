@@ -45,7 +45,7 @@ func (h *Host) step(f func(*replica.Node)) bool {
 		} else {
 			h.copies.pace.commits.observe(time.Since(c.submitted))
 		}
-		c.answer(h.reply(c.writes).Append(nil), nil)
+		c.answer(h.encodeReply(c), nil)
 	}
 	return true
 }

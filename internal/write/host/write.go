@@ -17,6 +17,7 @@ import (
 type call struct {
 	frame      batch.Frame
 	keys       *batch.Keys // if the frame is keyed
+	size       int         // of the frame
 	resolver   *keys.Resolver
 	phased     bool
 	isSteps    bool        // its entries are steps of moves
@@ -31,6 +32,11 @@ type call struct {
 type pending struct {
 	reserved  *[2]string // the tenants' names that its new series were vetted for, if it has any
 	describes bool       // it has metadata
+
+	// merged is the number of its floats, if those are to share an entry with the next write's. They are in floats until then.
+	merged int
+	floats []batch.Float
+	next   *pending
 
 	call     *call
 	status   batch.Status
@@ -48,19 +54,26 @@ type pending struct {
 	pos      cluster.Position // likewise
 }
 
+// resolveLocked ends a write, and those that share its entry.
 func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
 	h.series.release(w.room)
-	w.status = status
-	w.cause = cause
-	w.call.unresolved--
-	if w.call.unresolved == 0 {
-		h.resolved = append(h.resolved, w.call)
+	if status == batch.Committed && w.next != nil {
+		shareResult(w)
+	}
+	for epoch := w.epoch; w != nil; w = w.next {
+		w.epoch = epoch
+		w.status = status
+		w.cause = cause
+		w.call.unresolved--
+		if w.call.unresolved == 0 {
+			h.resolved = append(h.resolved, w.call)
+		}
 	}
 }
 
 // write serves batch.WriteMethod and batch.PhasedMethod.
 func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
-	c := &call{phased: phased, answer: answer}
+	c := &call{size: len(req), phased: phased, answer: answer}
 	var err error
 	if c.keys, err = c.frame.DecodeKeyed(req); err != nil {
 		answer(nil, fault.Refused("%w", err))
@@ -73,68 +86,68 @@ func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 	// This is the connection's reader. If it were held up, the gateway's next frames would be, and its probes of the link.
 	mayDefine := slices.ContainsFunc(c.frame, func(e batch.Entry) bool { return batch.MayDefine(e.Data) })
 	if len(req) > quickFrame || mayDefine || (c.keys != nil && h.mustRecall(c.frame)) {
-		go h.admit(c, len(req))
+		go h.admit(c)
 	} else {
-		h.admit(c, len(req))
+		h.admit(c)
 	}
 }
 
 // quickFrame bytes are checked in a fraction of a millisecond. New series can wait for their shard's lock.
 const quickFrame = 128 << 10
 
-func (h *Host) admit(c *call, size int) {
+func (h *Host) admit(c *call) {
 	c.writes = make([]pending, len(c.frame))
 	c.unresolved = len(c.frame)
-	if c.keys != nil {
-		entries, err := h.resolveKeys(c)
-		if err != nil {
-			c.answer(nil, err)
-			return
-		}
-		var b batch.Builder
-		for i, e := range entries {
-			c.frame[i].Data, c.writes[i].keyCut = e.Data, e.Cut
-			if e.Data == nil {
-				b.Reset()
-				b.Floats(e.Floats)
-				c.frame[i].Data = b.Append(nil)
-			}
-		}
-		h.resolvers.Put(c.resolver)
-	}
 	c.isSteps = batch.IsStep(c.frame[0].Data)
 	isNews := batch.IsNews(c.frame[0].Data)
 	logFull := h.log.Size() > refuseLimit*h.limit.Load()
-	stamped := make([]byte, 0, size+len(c.frame)*batch.MaxStampBytes)
-	for i, e := range c.frame {
+	var stamped []byte
+	if c.keys == nil {
+		stamped = make([]byte, 0, c.size+len(c.frame)*batch.MaxStampBytes)
+	} else if err := h.resolveKeys(c, logFull); err != nil {
+		c.answer(nil, err)
+		return
+	}
+	for i := range c.frame {
 		c.writes[i].call = c
-		c.adoptions = h.appendAdoptions(c.adoptions, e.Shard)
-		if data, hasExemplars := h.vet(e, &c.writes[i], logFull); data != nil {
-			if w, sh := &c.writes[i], h.Held(e.Shard); sh != nil && !batch.IsStep(data) {
-				var spared bool
-				e.Fence, spared = sh.Spares(data, e.Fence)
-				w.fence = e.Fence
-				w.barred = !spared
-				if w.barred {
-					w.oldest, w.oldestAt = sh.OldestFence(data)
-				}
-			}
-			start := len(stamped)
-			stamped = h.stamp(e).Append(stamped, data)
-			if hasExemplars {
-				stamped = h.exemplarRoom(e.Shard).Append(stamped)
-			} else if c.writes[i].describes {
-				stamped = batch.ExemplarRoom{ByTenant: h.exemplarRoom(e.Shard).ByTenant}.Append(stamped)
-			}
-			stamped = batch.AppendEvidence(stamped, h.evidence(e.Shard, data, &c.writes[i]))
-			c.frame[i].Data = slices.Clip(stamped[start:])
+		if c.writes[i].merged == 0 {
+			c.adoptions = h.appendAdoptions(c.adoptions, c.frame[i].Shard)
+			stamped = h.prepareEntry(stamped, &c.frame[i], &c.writes[i], logFull)
 		}
 	}
 	if c.isSteps || isNews { // Writes wait for these, after they have waited for a tick.
 		h.submit([]*call{c})
 		return
 	}
-	h.gatherer.offer(c, size, h.cfg.Control.Map())
+	h.gatherer.offer(c, c.size, h.cfg.Control.Map())
+}
+
+// prepareEntry vets an entry. Unless that refuses it, it gives it its form for the log, which it appends to stamped.
+func (h *Host) prepareEntry(stamped []byte, sent *batch.Entry, w *pending, logFull bool) []byte {
+	e := *sent
+	data, hasExemplars := h.vet(e, w, logFull)
+	if data == nil {
+		return stamped
+	}
+	if sh := h.Held(e.Shard); sh != nil && !batch.IsStep(data) {
+		var spared bool
+		e.Fence, spared = sh.Spares(data, e.Fence)
+		w.fence = e.Fence
+		w.barred = !spared
+		if w.barred {
+			w.oldest, w.oldestAt = sh.OldestFence(data)
+		}
+	}
+	start := len(stamped)
+	stamped = h.stamp(e).Append(stamped, data)
+	if hasExemplars {
+		stamped = h.exemplarRoom(e.Shard).Append(stamped)
+	} else if w.describes {
+		stamped = batch.ExemplarRoom{ByTenant: h.exemplarRoom(e.Shard).ByTenant}.Append(stamped)
+	}
+	stamped = batch.AppendEvidence(stamped, h.evidence(e.Shard, data, w))
+	sent.Data = slices.Clip(stamped[start:])
+	return stamped
 }
 
 func (h *Host) stamp(e batch.Entry) batch.Stamp {
@@ -149,15 +162,23 @@ func (h *Host) stamp(e batch.Entry) batch.Stamp {
 }
 
 func (h *Host) submit(calls []*call) {
-	now := time.Now()
+	now, m := time.Now(), h.mergers.Get().(*merger)
+	defer h.mergers.Put(m)
+	chains, adoptions := h.merge(m, calls)
+	defer clear(chains)
 	open := h.step(func(n *replica.Node) {
+		for _, e := range adoptions {
+			n.Submit(e.Shard, e.Data, nil)
+		}
 		for _, c := range calls {
 			c.submitted = now
 			for _, e := range c.adoptions {
 				n.Submit(e.Shard, e.Data, nil)
 			}
 			for i, e := range c.frame {
-				if w := &c.writes[i]; w.cause != "" {
+				if w := &c.writes[i]; w.merged > 0 {
+					continue
+				} else if w.cause != "" {
 					h.resolveLocked(w, batch.Refused, w.cause)
 				} else if h.closedLocked() {
 					h.resolveLocked(w, batch.Refused, causeClosed)
@@ -168,6 +189,13 @@ func (h *Host) submit(calls []*call) {
 				} else {
 					n.Submit(e.Shard, e.Data, w)
 				}
+			}
+		}
+		for _, c := range chains {
+			if h.closedLocked() {
+				h.resolveLocked(c.first, batch.Refused, causeClosed)
+			} else {
+				n.Submit(c.shard, c.data, c.first)
 			}
 		}
 	})
@@ -187,6 +215,13 @@ func (h *Host) relay(ctx context.Context, req []byte) ([]byte, error) {
 		return nil, fault.Refused("node %s knows of no %s", h.cfg.ID, r.To)
 	}
 	return h.cfg.Pool.Call(ctx, m.Members[r.To].Address, batch.WriteMethod, r.Frame)
+}
+
+func (h *Host) encodeReply(c *call) []byte {
+	if c.keys != nil {
+		return h.reply(c.writes).AppendPacked(nil)
+	}
+	return h.reply(c.writes).Append(nil)
 }
 
 func (h *Host) reply(writes []pending) batch.Reply {

@@ -70,8 +70,9 @@ type option struct {
 //
 // A sample whose key no series has is left out as batch.UnknownRef, and the rest of its group as batch.Unverified. If a group
 // fails its check although all of its keys were found, one of them belongs to a new series, and all are batch.UnknownRef.
-func (r *Resolver) Resolve(frame batch.Frame, checks []uint64, tableOf func(entry int) *Table) ([]Entry, error) {
-	if err := r.decode(frame); err != nil {
+func (r *Resolver) Resolve(frame batch.Frame, sent *batch.Keys, tableOf func(entry int) *Table) ([]Entry, error) {
+	checks := sent.Checks
+	if err := r.decode(frame, sent.Time); err != nil {
 		return nil, err
 	}
 	r.groups = r.groups[:0]
@@ -102,7 +103,7 @@ func (r *Resolver) Resolve(frame batch.Frame, checks []uint64, tableOf func(entr
 	return r.result, nil
 }
 
-func (r *Resolver) decode(frame batch.Frame) error {
+func (r *Resolver) decode(frame batch.Frame, baseTime int64) error {
 	r.floats, r.sent, r.entries = wire.Reuse(r.floats), wire.Reuse(r.sent), r.entries[:0]
 	for _, sent := range frame {
 		b := &r.decoded
@@ -110,10 +111,11 @@ func (r *Resolver) decode(frame batch.Frame) error {
 			return err
 		}
 		e := decodedEntry{floats: [2]int{len(r.floats), len(r.floats) + len(b.Floats)}, refs: [2]int{len(r.sent)}}
-		r.floats = append(r.floats, b.Floats...)
 		for i := range b.Floats {
+			b.Floats[i].T += baseTime
 			r.sent = append(r.sent, b.Floats[i].Ref)
 		}
+		r.floats = append(r.floats, b.Floats...)
 		for i := range b.Histograms {
 			r.sent = append(r.sent, b.Histograms[i].Ref)
 		}

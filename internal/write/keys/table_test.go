@@ -81,7 +81,7 @@ func FuzzResolve(f *testing.F) {
 		for _, lesson := range keys.Lessons {
 			table.Learn(lesson.Series)
 		}
-		entries, err := new(Resolver).Resolve(frame, keys.Checks, func(int) *Table { return &table })
+		entries, err := new(Resolver).Resolve(frame, keys, func(int) *Table { return &table })
 		if err == nil {
 			require.Len(t, entries, len(frame))
 		}

@@ -20,9 +20,10 @@ type clocks struct {
 
 type nodeClock struct {
 	// How much later, by our clock, its last replies came than it says that it sent them. The least has waited the least.
-	lags  [4]time.Duration
-	next  int
-	shift time.Duration // the lag that the plan uses, in whole phases
+	lags    [4]time.Duration
+	next    int
+	heardAt time.Time
+	shift   time.Duration // the lag that the plan uses, in whole phases
 }
 
 // phasePlan is what follows from a map and the clocks.
@@ -45,10 +46,28 @@ func (c *clocks) note(id cluster.ID, lag time.Duration) {
 		c.nodes[id] = n
 	}
 	n.lags[n.next], n.next = lag, (n.next+1)%len(n.lags)
+	n.heardAt = time.Now()
 	if least := slices.Min(n.lags[:]); (least - n.shift).Abs() > phaseLength*3/4 {
 		n.shift = least.Round(phaseLength)
 		c.plan.Store(nil)
 	}
+}
+
+// untilShortTick returns the time to the next instant of a small cluster. Gateways go by the clock of the first node, in the
+// order of ids, that has lately answered them.
+func (c *clocks) untilShortTick(now time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var first cluster.ID
+	for id, n := range c.nodes {
+		if now.Sub(n.heardAt) < steadyPeriod && (first == "" || id < first) {
+			first = id
+		}
+	}
+	if first != "" {
+		now = now.Add(-slices.Min(c.nodes[first].lags[:]))
+	}
+	return cluster.ShortTick - now.Sub(now.Truncate(cluster.ShortTick))
 }
 
 func (c *clocks) planFor(m *cluster.Map) *phasePlan {

@@ -106,17 +106,27 @@ func (r *writeBatch) encode() {
 	at := 0
 	for id := range r.pending.all() {
 		p := &r.parcels[id]
+		packs := r.keyed && !slices.ContainsFunc(p.items, r.needsBuilder)
 		r.builder.Reset()
+		r.packer.Reset(true)
 		r.checks.beginEntry(id)
 		for _, it := range p.items {
 			if at+ahead < len(r.items) {
 				r.prefetch(r.items[at+ahead])
 			}
-			r.parts[it.part].add(&r.builder, &r.checks, it)
+			if packs {
+				r.pack(it)
+			} else {
+				r.parts[it.part].add(r, it)
+			}
 			at++
 		}
 		p.shares = extent{uint32(r.checks.from), uint32(len(r.checks.shares))}
-		r.encoded = r.builder.Append(r.encoded)
+		if packs {
+			r.encoded = r.packer.Append(r.encoded)
+		} else {
+			r.encoded = r.builder.Append(r.encoded)
+		}
 		r.next[id] = uint32(len(r.encoded))
 	}
 	start := uint32(0)
@@ -125,6 +135,25 @@ func (r *writeBatch) encode() {
 		start = r.next[id]
 		r.next[id] = 0
 	}
+}
+
+// needsBuilder reports whether an item of a keyed round is anything but one sample of each of some series. A float with
+// no short key has its define beside it.
+func (r *writeBatch) needsBuilder(it item) bool {
+	req := r.parts[it.part].Request
+	return it.kind != floatsItem || len(req.floats) > 2*len(req.series)
+}
+
+func (r *writeBatch) pack(it item) {
+	floats, c := r.parts[it.part].floats[it.from:it.to], &r.checks
+	for i := range floats {
+		f := &floats[i]
+		r.packer.Float(c.add(&c.floats, it.part, f.series, f.key()), f.t-r.keys.Time, f.v)
+	}
+}
+
+func (f *floatSample) key() batch.SeriesKey {
+	return batch.SeriesKey{Short: f.short, Tail: uint64(f.ref)}
 }
 
 func (r *writeBatch) prefetch(it item) {
@@ -140,15 +169,16 @@ func (r *writeBatch) prefetch(it item) {
 	lane.Prefetch(append(lines, uintptr(unsafe.Pointer(&floats[len(floats)-1]))))
 }
 
-// add adds one of r's items to an entry.
-func (r *Request) add(b *batch.Builder, c *checks, it item) {
+// add adds one of r's items to a round's builder.
+func (r *Request) add(round *writeBatch, it item) {
+	b, c := &round.builder, &round.checks
 	switch it.kind {
 	case defineItem:
 		d := r.defines[it.from]
 		r.series[d.series].ref = b.Define(d.lset)
 		pin(b, r.layout, d.lset)
 	case floatsItem:
-		r.addFloats(b, c, it)
+		r.addFloats(round, it)
 	case histogramItem:
 		h := &r.histograms[it.from]
 		s := &r.series[h.series]
@@ -170,7 +200,8 @@ func (r *Request) add(b *batch.Builder, c *checks, it item) {
 	}
 }
 
-func (r *Request) addFloats(b *batch.Builder, c *checks, it item) {
+func (r *Request) addFloats(round *writeBatch, it item) {
+	b, c, baseTime := &round.builder, &round.checks, round.keys.Time
 	floats, claimed := r.floats[it.from:it.to], r.claims.body != nil
 	if !claimed {
 		b.From(r.sender(nil))
@@ -178,7 +209,7 @@ func (r *Request) addFloats(b *batch.Builder, c *checks, it item) {
 	for i := range floats {
 		f := &floats[i]
 		if f.short != 0 {
-			b.Float(c.add(&c.floats, it.part, f.series, batch.SeriesKey{Short: f.short, Tail: uint64(f.ref)}), f.t, f.v)
+			b.Float(c.add(&c.floats, it.part, f.series, f.key()), f.t-baseTime, f.v)
 			continue
 		}
 		c.floats.pass()
@@ -191,6 +222,6 @@ func (r *Request) addFloats(b *batch.Builder, c *checks, it item) {
 				pin(b, r.layout, r.claims.ends[s.token].series)
 			}
 		}
-		b.Float(ref, f.t, f.v)
+		b.Float(ref, f.t-baseTime, f.v)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxTick is the longest time between rounds while requests wait.
+	// maxTick is the longest time between rounds while requests wait, in a large cluster. A small one has cluster.ShortTick.
 	maxTick = 200 * time.Millisecond
 	// lull is the gap in arrivals after which waiting is unlikely to gather more.
 	lull = 100 * time.Millisecond
@@ -31,8 +31,9 @@ const (
 // ago, if it is large, or if as many requests wait as were ever in progress since
 // the last round: then every connection is waiting, and no more can come. Steady
 // arrivals keep raising that number, and so stretch rounds to the full tick.
-// In a large cluster they then leave by phases instead. Either way, a sender that is
-// behind gets a shorter tick (hurry.go).
+// Once they are known to be steady, all gateways send a primary their frames at the same
+// instants. In a large cluster those are its phase, and a sender that is behind gets a
+// shorter tick (hurry.go).
 type pacer struct {
 	phases     phases
 	lateness   lateness
@@ -42,7 +43,7 @@ type pacer struct {
 	waiting  []part
 	size     int64         // of waiting
 	tick     time.Duration // the shortest that one of them has, or 0
-	hurried  bool          // whether the sender of one is behind
+	phased   bool          // the sender of one is behind, or they leave at the instant of a short tick
 	traffic  steadiness
 	expected int // the last round's size, or the most requests that were in progress since
 	departed time.Time
@@ -66,47 +67,69 @@ func (p *pacer) exchange(r *Request, m *cluster.Map, now time.Time) error {
 
 // submit queues r, and returns the tick that r has got.
 func (p *pacer) submit(r *Request, m *cluster.Map, now time.Time) time.Duration {
+	plan := p.phases.clocks.planFor(m)
 	p.mu.Lock()
+	p.traffic.hasShortTick = !plan.large
 	p.traffic.add(1, time.Now())
 	if r.size >= bulkRequest {
 		p.traffic.steady = false
 	}
-	steady := p.traffic.steady && !r.redirected
+	steady := p.traffic.steady
 	p.mu.Unlock()
-	plan := p.phases.clocks.planFor(m)
+	if !plan.large {
+		p.submitWhole(r, m, departure{tick: cluster.ShortTick, atInstant: steady})
+		return cluster.ShortTick
+	}
 	halvings := p.halvings(r, cluster.WriteTick, now)
 	if halvings > 0 {
 		r.w.metrics.hurried.Inc()
 	}
-	if steady && plan.large && p.phases.submit(r, plan, halvings) {
+	if steady && !r.redirected && p.phases.submit(r, plan, halvings) {
 		return cluster.WriteTick >> halvings
 	}
 	halvings = p.halvings(r, maxTick, now)
-	p.submitWhole(r, m, halvings)
+	if r.size >= bulkRequest || r.redirected {
+		p.submitWhole(r, m, departure{tick: bulkTick})
+	} else {
+		p.submitWhole(r, m, departure{tick: maxTick >> halvings, hurried: halvings > 0})
+	}
 	return maxTick >> halvings
 }
 
-func (p *pacer) submitWhole(r *Request, m *cluster.Map, halvings int) {
+// departure says when a request that is not cut into phases is to leave.
+type departure struct {
+	tick      time.Duration
+	hurried   bool
+	atInstant bool // of a short tick, however many wait
+}
+
+func (p *pacer) submitWhole(r *Request, m *cluster.Map, d departure) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
 		r.done <- errClosed
 		return
 	}
+	isFirst := len(p.waiting) == 0
 	r.parts, p.waiting = 1, append(p.waiting, r.whole())
 	p.size += r.size
-	tick := maxTick >> halvings
-	if r.size >= bulkRequest || r.redirected {
-		tick = bulkTick
-	} else if halvings > 0 {
-		p.hurried = true
-	}
-	p.tick = min(cmp.Or(p.tick, maxTick), tick)
+	p.phased = p.phased || d.hurried || d.atInstant
+	p.tick = min(cmp.Or(p.tick, maxTick), d.tick)
 	p.expected = max(p.expected, p.traffic.active)
 
 	now := time.Now()
 	wait := min(lull, p.tick-now.Sub(p.departed))
-	if wait <= 0 || len(p.waiting) >= p.expected || p.size >= min(largeRound, largeFrame*int64(len(m.Members))) {
+	switch {
+	case p.size >= min(largeRound, largeFrame*int64(len(m.Members))):
+		wait = 0
+	case d.atInstant && isFirst:
+		wait = p.phases.clocks.untilShortTick(now)
+	case d.atInstant: // The timer is set, and may be late.
+		return
+	case len(p.waiting) >= p.expected:
+		wait = 0
+	}
+	if wait <= 0 {
 		p.departLocked(now)
 		return
 	}
@@ -141,12 +164,12 @@ func (p *pacer) departLocked(now time.Time) {
 	if p.timer != nil {
 		p.timer.Stop()
 	}
-	p.phases.depart(p.waiting, p.hurried) // A node holds a phased frame only briefly.
+	p.phases.depart(p.waiting, p.phased) // A node holds a phased frame only briefly.
 	p.traffic.rounds++
 	p.expected = len(p.waiting)
 	p.departed = now
 	p.waiting = nil
 	p.size = 0
 	p.tick = 0
-	p.hurried = false
+	p.phased = false
 }

@@ -32,6 +32,7 @@ type writeBatch struct {
 
 	// Memory that is kept for the next round.
 	builder  batch.Builder
+	packer   batch.Packer
 	unsorted []item
 	next     []uint32   // by shard; zero between the steps of build
 	frame    []byte     // the last that was sent
@@ -109,6 +110,10 @@ func (r *writeBatch) build(parts []part, fences fenceList) {
 	r.touched = r.touched.emptied(64 * len(r.pending) * len(parts))
 	r.keyed = parts[0].isKeyed()
 	r.checks.reset(parts)
+	r.keys.Time = 0
+	if r.keyed && len(parts[0].floats) > 0 {
+		r.keys.Time = parts[0].floats[0].t
+	}
 	r.sortItems()
 	r.encode()
 	for id := range r.pending.all() {

@@ -200,24 +200,33 @@ func TestSeriesLimitSparesOtherSendersKnownSeries(t *testing.T) {
 	})
 }
 
-func TestSteadyArrivalsShareFiveRoundsASecond(t *testing.T) {
+func TestSteadyArrivalsLeaveAtTheInstantsOfAShortTickByTheNodesClock(t *testing.T) {
 	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
-		c.Before = latency
+		const ahead = time.Hour + 7*time.Millisecond
+		c.Ahead = map[string]time.Duration{"n0": ahead, "n1": ahead, "n2": ahead}
+		var counting atomic.Bool
+		c.Before = func(ctx context.Context, node string) error {
+			if counting.Load() {
+				assert.Zero(t, time.Duration(time.Now().Add(ahead).UnixNano()+500)%cluster.ShortTick/time.Millisecond)
+			}
+			return latency(ctx, node)
+		}
 		rng := rand.New(rand.NewPCG(1, 1))
 		var wg sync.WaitGroup
 		arrive := func(d time.Duration) {
 			for start := time.Now(); time.Since(start) < d; time.Sleep(time.Duration(rng.ExpFloat64() * 2.5e6)) {
 				wg.Go(func() {
-					assert.LessOrEqual(t, took(func() { assert.NoError(t, write(w, 1, span(0, 10))) }), 205*time.Millisecond)
+					assert.LessOrEqual(t, took(func() { assert.NoError(t, write(w, 1, span(0, 10))) }), cluster.ShortTick+5*time.Millisecond)
 				})
 			}
 		}
+		require.NoError(t, write(w, 1, span(0, 10)))
 		arrive(5 * time.Second)
+		counting.Store(true)
 		before := c.Counts().Frames
 		arrive(5 * time.Second)
 		rounds := float64(c.Counts().Frames-before) / 3 / 5
-		t.Log("rounds a second at 400 requests a second:", rounds)
-		require.Less(t, rounds, 6.0)
+		require.InDelta(t, float64(time.Second/cluster.ShortTick), rounds, 1, "rounds a second, at 400 requests a second")
 		wg.Wait()
 	})
 }

@@ -251,6 +251,9 @@ func (c *Cluster) call(ctx context.Context, before func(context.Context, string)
 	if len(reply) > 0 {
 		reply[0].Sent = time.Now().Add(c.Ahead[node]).UnixMicro()
 	}
+	if sentKeys != nil {
+		return reply.AppendPacked(nil), nil
+	}
 	return reply.Append(nil), nil
 }
 
@@ -272,7 +275,7 @@ func (c *Cluster) resolveLocked(frame batch.Frame, sent *batch.Keys) ([]*batch.C
 			delete(c.recalls, lesson.Shard)
 		}
 	}
-	entries, err := new(keys.Resolver).Resolve(frame, sent.Checks, func(i int) *keys.Table { return tableOf(frame[i].Shard) })
+	entries, err := new(keys.Resolver).Resolve(frame, sent, func(i int) *keys.Table { return tableOf(frame[i].Shard) })
 	for i, e := range entries {
 		frame[i].Data, cuts[i] = e.Data, e.Cut
 		if e.Data == nil {
