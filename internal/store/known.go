@@ -40,9 +40,9 @@ func (sh *Shard) isWritable(slot uint32) bool {
 		return false
 	}
 	if s.is(aStream) {
-		s = sh.state.seriesOf(slot)
+		slot = sh.replicas.Of(slot).Slot()
 	}
-	return sh.moves.State.AdmitRef(sh.live.metrics[s.metric].name) == widen.Proceed
+	return sh.moves.State.AdmitRef(sh.metricOf(slot).name) == widen.Proceed
 }
 
 // Retired returns those of some refs that name no live series. It reuses the list.
