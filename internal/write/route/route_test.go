@@ -225,7 +225,7 @@ func TestSteadyArrivalsLeaveAtTheInstantsOfAShortTickByTheNodesClock(t *testing.
 		counting.Store(true)
 		before := c.Counts().Frames
 		arrive(5 * time.Second)
-		rounds := float64(c.Counts().Frames-before) / 3 / 5
+		rounds := float64(c.Counts().Frames-before) / 2 / 5 // The metric is on two nodes.
 		require.InDelta(t, float64(time.Second/cluster.ShortTick), rounds, 1, "rounds a second, at 400 requests a second")
 		wg.Wait()
 	})
