@@ -19,7 +19,7 @@ type Shard struct {
 	Replicas []ID `json:"replicas"` // where the controller wants it; the first is the preferred primary
 	Warm     []ID `json:"warm"`     // the holders that keep its summaries
 	View     View `json:"view"`
-	// Cold are the readers and the joining replica among Warm that do not cover its summaries yet. Gateways ask them last.
+	// Cold are those of Warm that do not cover its summaries yet, such as a replica that has restarted. Gateways ask them last.
 	Cold []ID `json:"cold,omitempty"`
 
 	// A move changes one replica at a time, and only the controller reads these. Target is what Replicas will be at

@@ -20,6 +20,7 @@ const (
 	Fresh                    // a first load, an ad hoc query or a look-up
 	Upkeep                   // keeping summaries current
 	WarmUp                   // filling new summaries
+	Repair                   // replay, copies, and summaries that another replica answers for meanwhile
 	classes
 
 	Queries = Upkeep
@@ -37,6 +38,7 @@ var traits = [classes]struct {
 	Fresh:       {"fresh", 16, 400 * time.Microsecond},
 	Upkeep:      {"upkeep", 8, 200 * time.Microsecond},
 	WarmUp:      {"warm_up", 1, 200 * time.Microsecond},
+	Repair:      {"repair", 8, 400 * time.Microsecond},
 }
 
 func (c Class) String() string { return traits[c].name }

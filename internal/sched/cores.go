@@ -158,11 +158,13 @@ func (c *Cores) countRunning(counts func(*Worker) bool) (n int) {
 	return n
 }
 
-// patientLocked reports whether a worker's job is one that nobody expects soon. Warm-up is, unless queries are behind for the lack
+// patientLocked reports whether a worker's job is one that nobody expects soon. Repair is, and so is warm-up unless queries are behind for the lack
 // of it. Fresh work is once a backlog has outlasted a dashboard's first load, and until its client's time runs short.
 func (c *Cores) patientLocked(w *Worker) bool {
 	switch q := &c.queues[w.job.class]; {
 	case c.yield == nil:
+	case w.job.class == Repair:
+		return true
 	case w.job.class == WarmUp:
 		return !c.behindLocked()
 	case 2*w.job.part.jobs < q.jobs: // The backlog is other tenants'.
@@ -177,13 +179,19 @@ func (c *Cores) behindLocked() bool {
 	return c.yield != nil && max(c.pressureLocked(Established).Backlog, c.pressureLocked(Rule).Backlog, c.pressureLocked(Fresh).Backlog) > Calm
 }
 
-// restLocked takes the time for which a worker was giving way, as its core comes free.
-func (c *Cores) restLocked(gaveWay time.Duration) {
-	c.owed += restTimes * gaveWay
+// restLocked counts the time for which a worker was giving way, as its core comes free. Some repair cannot pause, such as checking
+// a chunk of a copy. It then rests for all the turns that it took in one.
+func (c *Cores) restLocked(w *Worker, worked time.Duration) {
+	turns, longest := time.Duration(1), longestRest
+	if w.job.class == Repair {
+		turns = max(worked/Repair.Turn(), 1)
+		longest = min(max(restTimes*worked, longestRest), stuck)
+	}
+	c.owed += restTimes * turns * w.gaveWay
 	if c.owed < shortestRest {
 		return
 	}
-	time.AfterFunc(min(c.owed, longestRest), func() {
+	time.AfterFunc(min(c.owed, longest), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.resting--

@@ -133,7 +133,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 	// Giving way costs as much as a tiny job, so those that have yet to work do it once in a turn for each core.
 	if now := int64(granted.Sub(c.epoch)); c.yield != nil && (worked >= w.job.class.Turn() || now-c.yielded.Load() >= int64(w.job.class.Turn())/int64(cores)) {
 		c.yielded.Store(now)
-		c.yield(w.job.rank != pressing && (behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
+		c.yield(w.job.rank != pressing && (behind || w.job.class >= WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
 	}
 	w.since = time.Now()
 	w.inTurnSince.Store(int64(w.since.Sub(w.job.began)) + 1)
@@ -200,7 +200,7 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 		c.chargeLocked(w, max(worked, j.class.Turn()))
 		c.running, w.running = slices.DeleteFunc(c.running, func(o *Worker) bool { return o == w }), false
 		if c.patientLocked(w) {
-			c.restLocked(w.gaveWay)
+			c.restLocked(w, worked)
 		}
 	}
 	switch {

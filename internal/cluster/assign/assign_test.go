@@ -109,28 +109,25 @@ func TestCopiesRiseOnlyOnceEveryShardHasThem(t *testing.T) {
 	}
 }
 
-func TestThirdReplicaWarmsWhileOneIsAway(t *testing.T) {
+func TestNothingIsWarmedAgainWhileOneWarmReplicaServes(t *testing.T) {
 	w := newWorld(t, 5, small, 6, 0)
 	w.settle()
 	before := w.m.Shards[0]
+	away := before.Warm[0]
 	w.copies = 0
-	w.setState(before.Warm[0], cluster.Down)
+	w.setState(away, cluster.Down)
+	w.r.Away[away] = true
 	w.settle()
-	if !slices.Equal(w.m.Shards[0].Warm, before.Warm) {
-		t.Errorf("a restart changed the warm replicas to %v", w.m.Shards[0].Warm)
-	}
-	w.r.Away[before.Warm[0]] = true
-	w.settle()
-	if !slices.Equal(w.m.Shards[0].Warm, before.Replicas) || w.copies > 0 {
+	if !slices.Equal(w.m.Shards[0].Warm, before.Warm) || w.copies > 0 {
 		t.Errorf("with one away: %+v after %d copies", w.m.Shards[0], w.copies)
 	}
-	w.setState(before.Warm[0], cluster.Up)
+	w.setState(away, cluster.Up)
 	w.round()
-	if len(w.m.Shards[0].Warm) != 3 {
-		t.Errorf("the stand-in was let go before the other was warm again: %+v", w.m.Shards[0])
+	if !slices.Equal(w.m.Shards[0].Cold, []cluster.ID{away}) {
+		t.Errorf("it is asked first before it is warm again: %+v", w.m.Shards[0])
 	}
 	w.settle()
-	if !slices.Equal(w.m.Shards[0].Warm, before.Warm) {
+	if !slices.Equal(w.m.Shards[0].Warm, before.Warm) || w.m.Shards[0].Cold != nil {
 		t.Errorf("after its return: %+v", w.m.Shards[0])
 	}
 }

@@ -167,7 +167,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config, heap *heapM
 		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"), BallastFile: filepath.Join(p.Dir, "ballast"),
 		MaxLogBytes: p.Memory, MaxUnflushedBytes: p.Memory / 8, Memory: p.Memory, Heap: heap.read,
 		MaxSeries: p.Memory / cluster.MemoryPerSeries, CheckpointEvery: cfg.CheckpointEvery, Logger: p.Logger, Registerer: p.Registry,
-		Seed: bucket.Seed, SavedCopies: bucket.SavedCopies, Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
+		Cores: sched.Process(), Seed: bucket.Seed, SavedCopies: bucket.SavedCopies, Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
 	})
 	if err != nil {
 		return nil, nil, nil, err

@@ -238,7 +238,7 @@ func (h *Host) bringTo(s *slot, pos cluster.Position) (sh *store.Shard, err erro
 	if err != nil {
 		return nil, err
 	}
-	return sh, h.replay(s.id, sh, pos)
+	return sh, h.replay(s.id, sh, pos, func() {})
 }
 
 func (h *Host) open(s *slot) (*store.Shard, error) {
@@ -251,8 +251,8 @@ func (h *Host) open(s *slot) (*store.Shard, error) {
 
 var errDiverged = errors.New("the store and the log disagree")
 
-// replay applies entries from the log until the shard is at pos.
-func (h *Host) replay(id cluster.ShardID, sh *store.Shard, pos cluster.Position) (err error) {
+// replay applies entries from the log until the shard is at pos. It calls pause before each.
+func (h *Host) replay(id cluster.ShardID, sh *store.Shard, pos cluster.Position, pause func()) (err error) {
 	at := sh.Position()
 	if at == pos {
 		return nil
@@ -262,6 +262,7 @@ func (h *Host) replay(id cluster.ShardID, sh *store.Shard, pos cluster.Position)
 		if r.Prev() != at {
 			return false
 		}
+		pause()
 		at, err = r.Pos, h.apply(id, sh, r.Pos, r.Data, nil)
 		return err == nil
 	})

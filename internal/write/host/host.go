@@ -28,6 +28,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/keys"
 	"harborline.example/tidemark/internal/write/quota"
@@ -66,6 +67,8 @@ type Config struct {
 	Memory    int64
 	// Heap goes with Memory. It returns the live heap without summaries and queries, if there has been a collection since the last call.
 	Heap func() (bytes int64, isNew bool)
+	// Cores has the replay and the copies take their turns. The default has no other work.
+	Cores *sched.Cores
 
 	// A shard is checkpointed this often, and before its oldest entry is this far from the end of the log (see logLimit).
 	// The defaults are 10 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
@@ -156,6 +159,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 10*time.Minute)
 	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, DefaultMaxLogBytes)
 	cfg.MaxUnflushedBytes = cmp.Or(cfg.MaxUnflushedBytes, cfg.MaxLogBytes)
+	cfg.Cores = cmp.Or(cfg.Cores, sched.New(runtime.GOMAXPROCS(0)))
 	if cfg.Space == nil {
 		cfg.Space = spaceOf
 	}

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/replica"
@@ -106,7 +108,9 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 			return fmt.Errorf("shard %d: %w", s.id, err)
 		}
 	}
-	err = h.replay(s.id, sh, f.Log.At(f.Commit))
+	worker := h.cfg.Cores.Begin(sched.Repair)
+	defer worker.End()
+	err = h.replay(s.id, sh, f.Log.At(f.Commit), func() { _ = worker.Pause(context.Background()) }) // It fails only with its context.
 	switch {
 	case errors.Is(err, wire.ErrVersion):
 		return fmt.Errorf("the log of shard %d: %w", s.id, err)

@@ -172,3 +172,24 @@ func TestAColdReaderIsAskedOnlyIfNoOtherAnswers(t *testing.T) {
 		require.NotNil(t, f.mustRead(t, "a").answers[0].Summary)
 	})
 }
+
+func TestANodeThatIsStillWarmingGetsNoExactReadsEither(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		m := f.Map().Clone()
+		for i := range m.Shards {
+			m.Shards[i].Warm, m.Shards[i].Cold = []cluster.ID{"n0", "n1"}, []cluster.ID{"n0"}
+		}
+		f.m.Store(m)
+		for _, metric := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+			f.mustRead(t, metric)
+		}
+		require.NotContains(t, f.sent(), "n0")
+		f.only("n0", behaviour{})
+		m = m.Clone()
+		for i := range m.Shards {
+			m.Shards[i].View.InSync = []cluster.ID{"n0"}
+		}
+		f.m.Store(m)
+		f.mustRead(t, "a")
+	})
+}

@@ -43,7 +43,7 @@ func (p *picker) stickyStanding(node int) standing {
 func (p *picker) standing(node int) standing {
 	if p.standings[node] == 0 {
 		s := p.g.standing(p.routes.peers[node], p.now)
-		if p.routes.down[node] {
+		if p.routes.down[node] || p.routes.recovering[node] {
 			s = max(s, avoided)
 		}
 		p.standings[node] = s + 1

@@ -8,12 +8,14 @@ import (
 
 // routes is a map with its names resolved. Nodes are indexes into peers.
 type routes struct {
-	m      *cluster.Map
-	peers  []*peer
-	ids    []cluster.ID
-	down   []bool // in the controller's opinion
-	zones  []int  // a node with none has its own
-	shards []route
+	m     *cluster.Map
+	peers []*peer
+	ids   []cluster.ID
+	down  []bool // in the controller's opinion
+	// recovering nodes are cold on most of the shards whose summaries they keep. Their cores are busy with that.
+	recovering []bool
+	zones      []int // a node with none has its own
+	shards     []route
 
 	nodes, gateways int // that are up
 }
@@ -56,6 +58,7 @@ func (g *Gatherer) currentRoutes() *routes {
 	for i, s := range m.Shards {
 		r.shards[i] = routeOf(s, nodes)
 	}
+	r.recovering = recoveringAmong(m, nodes)
 	g.peers = peers
 	g.routes.Store(r)
 	return r
@@ -78,4 +81,23 @@ func routeOf(s cluster.Shard, nodes map[cluster.ID]int) (r route) {
 		}
 	}
 	return r
+}
+
+func recoveringAmong(m *cluster.Map, nodes map[cluster.ID]int) []bool {
+	colder := map[cluster.ID]int{} // cold shards less warm ones
+	for i := range m.Shards {
+		s := &m.Shards[i]
+		for _, id := range s.Warm {
+			if slices.Contains(s.Cold, id) {
+				colder[id]++
+			} else {
+				colder[id]--
+			}
+		}
+	}
+	recovering := make([]bool, len(nodes))
+	for id, node := range nodes {
+		recovering[node] = colder[id] > 0
+	}
+	return recovering
 }

@@ -55,7 +55,6 @@ func TestSummariesEqualPrometheusAfterCrashes(t *testing.T) {
 		h.add(sumOf(true, "pod"), plan.Window{Step: 5 * second, Span: hour})
 		var earlier [][]byte
 		for life := range 6 {
-			h.saver.leavesOut = oracle.Pick(h.Rand, 0, 10*minute)
 			for range 3 {
 				require.NoError(t, h.run(h.IntN(6)), "seed %d, life %d", seed, life)
 				h.saveInBackground()
@@ -109,7 +108,6 @@ func TestSavesUnderRealBackgroundWork(t *testing.T) {
 			h.add(sumOf(true, "code"), plan.Window{Step: 5 * second, Span: hour})
 			for range 5 {
 				h.changePlan()
-				h.saver.leavesOut = 0
 				stop := h.workAndSave()
 				for range 10 {
 					h.clock.Add(oracle.Pick(h.Rand, second, 7*second, 31*second))
@@ -179,7 +177,7 @@ func TestACrashLosesOnlyRecentSteps(t *testing.T) {
 					inPlace++
 				}
 			}
-			require.GreaterOrEqual(t, int64(inPlace), 4*hour/(paneSteps*step))
+			require.GreaterOrEqual(t, int64(inPlace), (6*hour-40*minute)/(paneSteps*step)-1, "the last hour is saved too")
 			w.requireNoSpaceLost()
 		})
 	}

@@ -126,7 +126,6 @@ func newKeeper(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, batch: batchSize, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.guard = contain.NewGuard()
 	k.share.perMinute = cfg.Upkeep
-	k.saver.leavesOut = recent
 	k.helpers.cores = cfg.Cores
 	k.helpers.each = stripsPerHelper
 	k.runs = semaphore.NewWeighted(4 * runBytesOf(cfg.Budget))

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// The wait between two saves doubles from firstSaveAfter to saveEvery, since most warm-up follows a start.
+	// The wait between two saves doubles from at most firstSaveAfter to saveEvery, since most warm-up follows a start.
 	firstSaveAfter = 10 * time.Second
 	saveEvery      = 5 * time.Minute
 	// bodiesAtOnce bytes of savings' bodies share an extent.
@@ -28,8 +28,7 @@ var errNoRoom = errors.New("the file of steps is full, or cannot be written")
 
 // saver writes the spill file's index.
 type saver struct {
-	stop      context.CancelFunc // ends the saves in the background; nil if there are none
-	leavesOut int64              // the age of the steps that those leave out
+	stop context.CancelFunc // ends the saves in the background; nil if there are none
 
 	mu sync.Mutex // held for a whole save
 	// indexed is held for the index that the root names, so that a crash finds all of that in place.
@@ -45,15 +44,21 @@ func (k *Keeper) Save() error {
 }
 
 func (k *Keeper) saveNowAndThen(ctx context.Context) {
-	for wait := firstSaveAfter; pulse.Sleep(ctx, wait); wait = min(2*wait, saveEvery) {
+	for wait := firstWait(k.cfg.Self); pulse.Sleep(ctx, wait); wait = min(2*wait, saveEvery) {
 		if err := k.save(ctx, false); err != nil && ctx.Err() == nil {
 			k.cfg.Logger.Warn("cannot save the summaries, so more would be computed after a crash", "err", err)
 		}
 	}
 }
 
-// save replaces the index. Unless it is the last, it gives way to other work, syncs, and leaves out the recent steps. Those are
-// the ones that still change, and a part's first run of backfill computes them anyway.
+// firstWait differs between nodes. Nodes that started together would otherwise all pack and sync their steps in the same second,
+// and a write waits for the slowest of them.
+func firstWait(self cluster.ID) time.Duration {
+	const half = firstSaveAfter / 2
+	return half + time.Duration(cluster.NodeHash(self)%uint64(half))
+}
+
+// save replaces the index. Unless it is the last, it gives way to other work, and syncs.
 func (k *Keeper) save(ctx context.Context, isLast bool) error {
 	if k.spillFile == nil {
 		return nil
@@ -89,7 +94,7 @@ func (k *Keeper) save(ctx context.Context, isLast bool) error {
 // listParts adds a saving for each part. What the last process saved stays listed until its part has taken or outgrown it, so a
 // crash during warm-up loses nothing.
 func (k *Keeper) listParts(ctx context.Context, w *indexWriter, isLast bool) {
-	worker := k.cfg.Cores.Begin(sched.WarmUp)
+	worker := k.cfg.Cores.Begin(sched.Repair)
 	defer worker.End()
 	inherited := k.savings.share()
 	var body []byte
@@ -101,16 +106,12 @@ func (k *Keeper) listParts(ctx context.Context, w *indexWriter, isLast bool) {
 		}
 		k.workOn(f, sc, func(sc *scratch) {
 			for _, p := range f.snapshot(nil) {
-				until := int64(forever)
-				if !isLast {
-					until = p.summary.edge() - k.saver.leavesOut
-				}
 				old := inherited[p.savingKey()]
-				if ctx.Err() != nil || until < p.summary.start() || (old != nil && p.cold.Load()) {
+				if ctx.Err() != nil || (old != nil && p.cold.Load()) {
 					continue
 				}
 				var sv *saving
-				sv, body = p.save(body[:0], until, sc)
+				sv, body = p.save(body[:0], sc)
 				if sv == nil {
 					continue
 				}
@@ -130,11 +131,11 @@ func (k *Keeper) listParts(ctx context.Context, w *indexWriter, isLast bool) {
 	}
 }
 
-// save appends the body of a saving of the steps up to a time, and holds the extents of its slabs. It returns nil if no step is complete.
-func (p *part) save(b []byte, until int64, sc *scratch) (*saving, []byte) {
+// save appends the body of a saving, and holds the extents of its slabs. It returns nil if no step is complete.
+func (p *part) save(b []byte, sc *scratch) (*saving, []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	sv := p.describeLocked(until, sc)
+	sv := p.describeLocked(sc)
 	if sv == nil {
 		return nil, b
 	}
@@ -172,7 +173,7 @@ func (p *part) save(b []byte, until int64, sc *scratch) (*saving, []byte) {
 }
 
 // describeLocked takes in the news, and returns a saving with no steps yet.
-func (p *part) describeLocked(until int64, sc *scratch) *saving {
+func (p *part) describeLocked(sc *scratch) *saving {
 	since := p.store().Position()
 	if !p.usableLocked() || p.summary.window.Step == 0 || p.awaitsPurge() {
 		return nil
@@ -183,7 +184,7 @@ func (p *part) describeLocked(until int64, sc *scratch) *saving {
 	p.absorbLocked(sc)
 	sv := &saving{
 		savingKey: p.savingKey(),
-		span:      span{p.from, min(p.completeLocked(), until)},
+		span:      span{p.from, p.completeLocked()},
 		since:     since,
 		last:      p.store().Position(),
 		floor:     p.floor,

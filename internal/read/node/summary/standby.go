@@ -21,6 +21,8 @@ type rivals struct {
 	shard  cluster.Shard // only its Division
 	self   uint64
 	others []rival
+	// isRelieved says that gateways ask this node last, and that one of the others answers meanwhile.
+	isRelieved bool
 }
 
 type rival struct {
@@ -39,6 +41,7 @@ func rivalsOf(m *cluster.Map, id cluster.ShardID, self cluster.ID) *rivals {
 			r.others = append(r.others, rival{node, cluster.NodeHash(node)})
 		}
 	}
+	r.isRelieved = len(r.others) > 0 && slices.Contains(sh.Cold, self)
 	return r
 }
 

@@ -112,6 +112,11 @@ func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
 			held = nil
 			k.replaying = true
 		}
+		// A shard that is catching up would start with all its series late, and take the cores from the catching up.
+		isOpen := sh != nil && sh.store == held
+		if view := &m.Shards[id].View; !isOpen && len(view.InSync) > 0 && !view.Has(k.cfg.Self) {
+			held = nil
+		}
 		if sh == nil || sh.store != held {
 			sh = &shard{id: id, store: held}
 		}

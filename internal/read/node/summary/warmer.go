@@ -43,6 +43,14 @@ type job struct {
 	start   bool // the part has yet to be started
 }
 
+// class returns Repair for a shard that is opening while another replica answers for it. No query waits for that work.
+func (j job) class() sched.Class {
+	if j.feed.shard.rivals.Load().isRelieved {
+		return sched.Repair
+	}
+	return sched.WarmUp
+}
+
 type jobs []job
 
 func (js jobs) Len() int      { return len(js) }
@@ -169,7 +177,7 @@ func (k *Keeper) warmFrom(ctx context.Context, queue *warmer) bool {
 	if !ok {
 		return false
 	}
-	w := k.cfg.Cores.Begin(sched.WarmUp)
+	w := k.cfg.Cores.Begin(j.class())
 	defer w.End()
 	_ = w.Wait(ctx) // It fails only once the keeper closes, which ends the job soon.
 	k.workOn(j.feed, pacedScratch(ctx, j.feed, w), func(sc *scratch) {
