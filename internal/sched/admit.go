@@ -49,6 +49,8 @@ const (
 type History struct {
 	first, stormed, flooded atomic.Int64 // on the Admission's clock, or 0
 	cost                    atomic.Int64
+	key                     Key          // or 0
+	keptUntil               atomic.Int64 // see knownKeys.keep
 	established             atomic.Bool
 	stranger                bool // it is not established just because its dashboard is
 }
@@ -82,6 +84,7 @@ type Admission struct {
 	epoch       time.Time
 
 	dashboards  *lru.Cache[string, *History]
+	known       knownKeys
 	costs       [1 << 14]atomic.Int64 // of a text's first run, by shape
 	usualCost   atomic.Int64          // of all those
 	texts       demand                // those seen for the first time
@@ -113,18 +116,22 @@ func (a *Admission) now() time.Duration { return a.clock().Sub(a.epoch) }
 func (a *Admission) dashboard(name string) *History {
 	h, ok := a.dashboards.Get(name)
 	if !ok {
-		h = new(History)
+		h = &History{key: dashboardKey(name)}
 		a.dashboards.Add(name, h)
 	}
 	return h
 }
 
 // Meet starts the History of a text that has none, and reports whether the text is worth room in a cache at first sight.
-func (a *Admission) Meet(dashboard string, shape uint64) (_ *History, keep bool) {
+func (a *Admission) Meet(text Key, dashboard string, shape uint64) (_ *History, keep bool) {
+	h := &History{key: text}
+	if a.isEstablished(h) {
+		return h, true
+	}
 	now := a.now()
 	texts := a.texts.add(now, 1, shape, dashboard)
-	h := &History{stranger: dashboard != "" && texts.dashboard > manyPanels}
-	vouched := a.dashboard(dashboard).established.Load() || (dashboard == "" && texts.dashboard <= manyPanels) // as is a query typed in an incident
+	h.stranger = dashboard != "" && texts.dashboard > manyPanels
+	vouched := a.isEstablished(a.dashboard(dashboard)) || (dashboard == "" && texts.dashboard <= manyPanels) // as is a query typed in an incident
 	if texts.all > manyTexts && (h.stranger || (texts.shape > manyPanels && !vouched)) {
 		h.stormed.Store(int64(now))
 		a.stormed.Store(int64(now))
@@ -199,7 +206,7 @@ func (a *Admission) Screen(owner tenant.Scope, text, dashboard string) error {
 	if here <= Calm {
 		return nil
 	}
-	if dashboard != "" && a.dashboard(dashboard).established.Load() {
+	if a.known.has(KeyOf(owner, text)) || (dashboard != "" && a.isEstablished(a.dashboard(dashboard))) {
 		return nil
 	}
 	q := Query{Tenant: owner, History: new(History), Shape: maphash.String(seed, text), Dashboard: dashboard}
@@ -237,7 +244,11 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 	for _, h := range known {
 		h.first.CompareAndSwap(0, int64(now))
 		settled := h.first.Load() + int64(settle)
-		if h.established.Load() || a.lately(&h.flooded) {
+		if a.isEstablished(h) {
+			a.known.keep(h, now)
+			continue
+		}
+		if a.lately(&h.flooded) {
 			continue
 		}
 		if capacity := a.calmAt.Load() >= settled || (calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm); !capacity {
@@ -248,6 +259,7 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 		}
 		if !a.lately(&h.flooded) {
 			h.established.Store(true)
+			a.known.keep(h, now)
 			a.firstEstablished.CompareAndSwap(0, int64(now))
 		}
 	}

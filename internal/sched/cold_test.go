@@ -75,3 +75,50 @@ func TestAColdStartThatCannotBeWorkedOffLosesItsExcessAtOnce(t *testing.T) {
 		require.Greater(s.t, worked, 20*time.Second)
 	})
 }
+
+// The gateway starts in a flood, in which nothing would become established.
+func TestAGatewayThatStartsInAFloodKeepsWhatItsPeerHadEstablished(t *testing.T) {
+	simulate(t, func(s *site) {
+		open := func(to time.Duration) []*load {
+			return []*load{
+				{to: to, perSecond: 4, cost: 40 * ms, texts: 10, shapes: 10, query: Query{Dashboard: "open"}},
+				{to: to, perSecond: 4, cost: 40 * ms, texts: 10, shapes: 10, query: Query{Instant: true}},
+			}
+		}
+		s.run(open(20)...)
+		peer := s.Admission
+		require.Len(s.t, peer.Known(), 21)
+
+		s.Admission, s.began = NewAdmission(simulated(4), 2048, time.Now), time.Now()
+		s.Recall(peer.Known())
+		known, flood := open(60), &load{to: 60, perSecond: 100, cost: 40 * ms}
+		s.run(known[0], known[1], flood)
+		require.NotZero(s.t, flood.between(0, 60).refused)
+		for _, l := range known {
+			all := l.between(0, 60)
+			require.Zero(s.t, all.refused+all.hung)
+			for _, o := range l.outcomes {
+				require.Less(s.t, o.took, time.Second)
+			}
+		}
+	})
+}
+
+func TestOnlyWhatIsInUseStaysKnown(t *testing.T) {
+	now := time.Unix(0, 0)
+	a := NewAdmission(simulated(1), 2048, func() time.Time { return now })
+	used, unused := KeyOf("", "used"), KeyOf("", "unused")
+	a.Recall([]Key{used, unused})
+	other, _ := a.Meet(KeyOf("team", "used"), "", 0)
+	require.False(t, other.established.Load(), "it is another tenant's")
+
+	h, _ := a.Meet(used, "", 0)
+	for range 3 {
+		ticket, err := a.Admit(t.Context(), Query{History: h, Delay: func(Class, time.Duration) time.Duration { return 0 }})
+		require.NoError(t, err)
+		require.Equal(t, Established, ticket.Class)
+		ticket.Done(0)
+		now = now.Add(knownPeriod)
+	}
+	require.Equal(t, []Key{used}, a.Known())
+}

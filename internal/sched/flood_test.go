@@ -104,7 +104,7 @@ func (s *site) run(loads ...*load) {
 				}
 				q.Shape = uint64(n*100_000 + text%max(l.shapes, 1))
 				if known[text] == nil {
-					known[text], _ = s.Meet(q.Dashboard, q.Shape)
+					known[text], _ = s.Meet(KeyOf(q.Tenant, fmt.Sprint(l.from, q.Dashboard, n, " ", text)), q.Dashboard, q.Shape)
 				}
 				q.History = known[text]
 				s.running.Go(func() { s.ask(l, q) })

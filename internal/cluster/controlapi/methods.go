@@ -103,6 +103,10 @@ var MetricsMethod = rpc.Method{Name: "node.metrics", Lane: rpc.Bulk}
 // ReachMethod is what a gateway that cannot read every shard asks of the others: nothing; Reach.
 var ReachMethod = rpc.Method{Name: "gateway.reach", Lane: rpc.Control}
 
+// EstablishedMethod is what a gateway that starts asks of others, from level.Grown on. It takes no bytes, and returns the keys of
+// their established queries, in 8 little-endian bytes each.
+var EstablishedMethod = rpc.Method{Name: "gateway.established", Lane: rpc.Bulk}
+
 // Reach says how much of the cluster a gateway can read.
 type Reach struct {
 	ID         cluster.ID `json:"id"`

@@ -86,7 +86,9 @@ func Run(ctx context.Context, cfg Config) error {
 	listed := running.NewTable(string(p.Self.ID), time.Now)
 	listed.Ended = limits.meter.Asked
 	ctx, stop := context.WithCancel(ctx)
-	inService := reach.newReadiness(ctx, writer)
+	known := established{p, agent.Map, reader.Admission()}
+	known.open()
+	inService := reach.newReadiness(ctx, writer, known)
 	var leases loadLeases // set before the handler serves
 	confirm := func(ctx context.Context, holder string) error { return leases.confirm(ctx, holder) }
 	checkNow := func() error { return present.CheckPresent(time.Now, writer.SendersNow) }
@@ -105,6 +107,7 @@ func Run(ctx context.Context, cfg Config) error {
 	measuring.Go(func() { table.Run(ctx, reader.Measure) })
 	measuring.Go(func() { doubted.run(ctx) })
 	measuring.Go(func() { limits.keepHearing(ctx) })
+	measuring.Go(func() { known.keepSaving(ctx) })
 	measuring.Go(func() { keepReads(ctx, p, reads) })
 
 	operator := admin{agent, reader, &surveyor{process: p, agent: agent}, reach, now}

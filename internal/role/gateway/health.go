@@ -28,8 +28,11 @@ type health struct {
 }
 
 // newReadiness also answers other gateways' questions. The gateway is stopping once stop ends.
-func (h *health) newReadiness(stop context.Context, writer *route.Writer) *readiness {
-	r := &readiness{currentMap: h.agent.Map, writable: writer.Ready, unreadable: h.unreadable, askGateways: h.askGateways}
+func (h *health) newReadiness(stop context.Context, writer *route.Writer, known established) *readiness {
+	r := &readiness{
+		self: h.process.Self.ID, started: time.Now(),
+		currentMap: h.agent.Map, writable: writer.Ready, unreadable: h.unreadable, askGateways: h.askGateways, recall: known.askPeers,
+	}
 	controlapi.Handle(h.process.Server, controlapi.ReachMethod, func(ctx context.Context, _ struct{}, _ []byte) (controlapi.Reach, []byte, error) {
 		reach := controlapi.Reach{ID: h.process.Self.ID, InService: r.wasReady.Load() && stop.Err() == nil}
 		if !reach.InService {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -20,19 +21,26 @@ const (
 	// verdictTimeout is how long a gateway that has been ready waits for a new check, before it repeats its last verdict.
 	// A check takes seconds while shards are down, and many load balancers give up after one.
 	verdictTimeout = 500 * time.Millisecond
+	// longestDeferral is how long after its start a gateway may leave the traffic to others while nodes on its machine recover.
+	longestDeferral = time.Minute
 )
 
 // readiness decides /-/ready, and so whether a load balancer sends this gateway anything.
 //
-// A gateway becomes ready once every shard takes writes and reads. From then on it steps aside only for a gateway that can read
-// more shards. So a fault that is the cluster's costs only the shards that it hits, and of the gateways that reach each other the best stays ready.
+// A gateway becomes ready once every shard takes writes and reads, it knows what its peers hold as established, and its machine is
+// not busy with recovery. From then on it steps aside only for a gateway that can read more shards.
+// So a fault that is the cluster's costs only the shards that it hits, and of the gateways that reach each other the best stays ready.
 type readiness struct {
+	self       cluster.ID
+	started    time.Time
 	currentMap func() *cluster.Map
 	writable   func(context.Context) error
 	// unreadable asks all shards. It fails if the gateway has not joined the cluster.
 	unreadable func(context.Context) ([]cluster.ShardID, error)
 	// askGateways returns what the others can read now, and how many may be up although they do not answer.
 	askGateways func(context.Context) (answers []controlapi.Reach, silent int)
+	// recall learns what the others hold as established.
+	recall func(context.Context)
 
 	wasReady atomic.Bool
 	checks   singleflight.Group
@@ -66,6 +74,10 @@ func (r *readiness) ready(ctx context.Context) error {
 	checked := r.checks.DoChan("", func() (any, error) {
 		v := &verdict{mapStamp: r.currentMap().Stamp(), at: time.Now()}
 		v.allReadable, v.err = r.check(context.WithoutCancel(ctx))
+		if v.err == nil && !r.wasReady.Load() {
+			v.err = r.prepare(context.WithoutCancel(ctx))
+			v.allReadable = v.allReadable && v.err == nil
+		}
 		r.last.Store(v)
 		if v.err == nil {
 			r.wasReady.Store(true)
@@ -93,6 +105,33 @@ func (r *readiness) check(ctx context.Context) (allReadable bool, _ error) {
 		err = r.writable(ctx)
 	}
 	return err == nil, err
+}
+
+// prepare is the last step before a gateway is first ready. When a machine restarts, its nodes take its cores to catch up. A gateway
+// that took its share of the traffic meanwhile would fail queries that the other gateways have been answering.
+func (r *readiness) prepare(ctx context.Context) error {
+	if node, found := recoveringBeside(r.currentMap(), r.self); found && time.Since(r.started) < longestDeferral {
+		answers, _ := r.askGateways(ctx)
+		if best, found := bestInService(answers); found && best.Unreadable == 0 {
+			return fmt.Errorf("node %s on its machine is still recovering, and gateway %s serves meanwhile", node, best.ID)
+		}
+	}
+	r.recall(ctx)
+	return nil
+}
+
+// recoveringBeside returns a node that is recovering at the host address of a member.
+func recoveringBeside(m *cluster.Map, member cluster.ID) (node cluster.ID, found bool) {
+	hostOf := func(id cluster.ID) string {
+		host, _, _ := net.SplitHostPort(m.Members[id].Address) // The controller admits no other form.
+		return host
+	}
+	for _, id := range m.Recovering() {
+		if m.Live(id) && hostOf(id) == hostOf(member) {
+			return id, true
+		}
+	}
+	return "", false
 }
 
 // compare decides for a gateway that cannot read so many shards.

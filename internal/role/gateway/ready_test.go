@@ -20,13 +20,25 @@ type surroundings struct {
 	others             []controlapi.Reach
 	writeErr           error
 	delay              time.Duration
+	coldAt             string // the host of a node that is recovering
+	recalls            int
 }
 
 func (s *surroundings) readiness() *readiness {
 	m := &cluster.Map{Shards: make([]cluster.Shard, 10)}
+	m.Members = map[cluster.ID]cluster.Member{"g": {Address: "here:1"}}
 	return &readiness{
-		currentMap: func() *cluster.Map { return m },
-		writable:   func(context.Context) error { return s.writeErr },
+		self: "g", started: time.Now(),
+		recall: func(context.Context) { s.recalls++ },
+		currentMap: func() *cluster.Map {
+			m := m.Clone()
+			if s.coldAt != "" {
+				m.Members["n"] = cluster.Member{Address: s.coldAt + ":2", State: cluster.Up}
+				m.Shards[0].Warm, m.Shards[0].Cold = []cluster.ID{"n"}, []cluster.ID{"n"}
+			}
+			return m
+		},
+		writable: func(context.Context) error { return s.writeErr },
 		unreadable: func(context.Context) ([]cluster.ShardID, error) {
 			time.Sleep(s.delay)
 			return make([]cluster.ShardID, s.unreadable), nil
@@ -107,5 +119,36 @@ func TestALargeFleetIsNotAskedAtEveryProbe(t *testing.T) {
 			outdate()
 			require.Error(t, r.ready(t.Context()))
 		}
+	})
+}
+
+func TestAStartingGatewayLeavesItsMachineToRecoveringNodesWhileAnotherServes(t *testing.T) {
+	serving := []controlapi.Reach{{InService: true}}
+	for name, tc := range map[string]struct {
+		found surroundings
+		waits bool
+	}{
+		"a node beside it recovers":   {surroundings{coldAt: "here", others: serving}, true},
+		"the node is elsewhere":       {surroundings{coldAt: "there", others: serving}, false},
+		"no other gateway serves":     {surroundings{coldAt: "here", others: []controlapi.Reach{{}}}, false},
+		"the other lacks some shards": {surroundings{coldAt: "here", others: []controlapi.Reach{{InService: true, Unreadable: 1}}}, false},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			r := tc.found.readiness()
+			require.Equal(t, tc.waits, r.ready(t.Context()) != nil, name)
+			time.Sleep(longestDeferral)
+			require.NoError(t, r.ready(t.Context()), name)
+			require.Equal(t, 1, tc.found.recalls, name)
+		})
+	}
+
+	bubble.Test(t, func(t *testing.T) {
+		s := surroundings{coldAt: "here", others: serving}
+		r := s.readiness()
+		require.Error(t, r.ready(t.Context()))
+		s.coldAt = ""
+		require.NoError(t, r.ready(t.Context()), "the node has recovered")
+		s.coldAt = "here"
+		require.NoError(t, r.ready(t.Context()), "one that is in service stays so")
 	})
 }

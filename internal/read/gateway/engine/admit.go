@@ -113,3 +113,6 @@ func (r *run) bereft(i int) bool {
 	}
 	return true
 }
+
+// Admission returns what decides which queries the engine takes on.
+func (e *Engine) Admission() *sched.Admission { return e.admission }

@@ -153,7 +153,7 @@ func (e *Engine) newRecord(req Request, mode split.Mode, s *split.Query) *record
 	for _, part := range s.Parts {
 		r.shape = r.shape*31 + gather.SelectorShape(part.Leaf)
 	}
-	r.history, r.kept = e.admission.Meet(scoped(req.scope, req.Dashboard), r.shape)
+	r.history, r.kept = e.admission.Meet(sched.KeyOf(req.scope, req.Query), scoped(req.scope, req.Dashboard), r.shape)
 	r.kept = r.kept || e.sightings.again(req.Query)
 	return r
 }

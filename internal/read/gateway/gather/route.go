@@ -8,13 +8,12 @@ import (
 
 // routes is a map with its names resolved. Nodes are indexes into peers.
 type routes struct {
-	m     *cluster.Map
-	peers []*peer
-	ids   []cluster.ID
-	down  []bool // in the controller's opinion
-	// recovering nodes are cold on most of the shards whose summaries they keep. Their cores are busy with that.
-	recovering []bool
-	zones      []int // a node with none has its own
+	m          *cluster.Map
+	peers      []*peer
+	ids        []cluster.ID
+	down       []bool // in the controller's opinion
+	recovering []bool // as in cluster.Map.Recovering
+	zones      []int  // a node with none has its own
 	shards     []route
 
 	nodes, gateways int // that are up
@@ -41,6 +40,7 @@ func (g *Gatherer) currentRoutes() *routes {
 	r := &routes{m: m, shards: make([]route, len(m.Shards)), nodes: m.CountLive(cluster.Node), gateways: m.CountLive(cluster.Gateway)}
 	nodes, peers := map[cluster.ID]int{}, map[string]*peer{}
 	zones := map[string]int{}
+	recovering := m.Recovering()
 	for id, member := range m.Members {
 		p := g.peers[member.Address]
 		if p == nil {
@@ -54,11 +54,12 @@ func (g *Gatherer) currentRoutes() *routes {
 		r.peers = append(r.peers, p)
 		r.ids = append(r.ids, id)
 		r.down = append(r.down, member.State == cluster.Down)
+		_, isRecovering := slices.BinarySearch(recovering, id)
+		r.recovering = append(r.recovering, isRecovering)
 	}
 	for i, s := range m.Shards {
 		r.shards[i] = routeOf(s, nodes)
 	}
-	r.recovering = recoveringAmong(m, nodes)
 	g.peers = peers
 	g.routes.Store(r)
 	return r
@@ -81,23 +82,4 @@ func routeOf(s cluster.Shard, nodes map[cluster.ID]int) (r route) {
 		}
 	}
 	return r
-}
-
-func recoveringAmong(m *cluster.Map, nodes map[cluster.ID]int) []bool {
-	colder := map[cluster.ID]int{} // cold shards less warm ones
-	for i := range m.Shards {
-		s := &m.Shards[i]
-		for _, id := range s.Warm {
-			if slices.Contains(s.Cold, id) {
-				colder[id]++
-			} else {
-				colder[id]--
-			}
-		}
-	}
-	recovering := make([]bool, len(nodes))
-	for id, node := range nodes {
-		recovering[node] = colder[id] > 0
-	}
-	return recovering
 }
