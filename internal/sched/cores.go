@@ -34,6 +34,8 @@ type Cores struct {
 	epoch   time.Time
 	yielded atomic.Int64 // when a worker last began to give way, since epoch
 
+	queryWaits Latency
+
 	mu       sync.Mutex
 	running  []*Worker
 	resting  int
@@ -54,6 +56,9 @@ func New(count int) *Cores { return &Cores{count: func() int { return count }} }
 
 // Count returns the number of cores.
 func (c *Cores) Count() int { return c.count() }
+
+// QueryWaits follows how long queries wait for each of their turns.
+func (c *Cores) QueryWaits() *Latency { return &c.queryWaits }
 
 // A queue is one class. Its jobs run in the order in which they would end if they all shared the cores equally. So none ends
 // later than it would then, and few are under way at a time, each with its memory.

@@ -139,6 +139,9 @@ func (w *Worker) Wait(ctx context.Context) error {
 	w.inTurnSince.Store(int64(w.since.Sub(w.job.began)) + 1)
 	w.gaveWay = w.since.Sub(granted)
 	w.waited += w.since.Sub(asked)
+	if w.job.class < Queries {
+		c.queryWaits.Observe(w.since.Sub(asked))
+	}
 	return nil
 }
 

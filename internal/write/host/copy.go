@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -19,24 +20,37 @@ import (
 const (
 	copiesAtOnce    = 16
 	copyCallTimeout = 20 * time.Second
+	// These are bytes a second, for all the copies that a node sends and receives.
+	firstCopyRate, minCopyRate = 64 << 20, 8 << 20
 )
 
 // copier throttles the copies that a node takes.
 type copier struct {
-	turns  chan struct{}
-	pace   *copyPace // also of those that it sends
-	window copyWindow
-	warn   *rate.Limiter
-	bytes  *atomic.Int64 // of those that have not failed
+	turns chan struct{}
+	pace  *sched.Pace // also of those that it sends
+	// commits is the time from a write's arrival at its primary to its answer, which includes the links to the backups and
+	// their disks. appends is that of this node's log, for a node that leads nothing.
+	commits, appends *sched.Latency
+	window           copyWindow
+	warn             *rate.Limiter
+	bytes            *atomic.Int64 // of those that have not failed
 }
 
-func newCopier() copier {
+// newCopier returns one whose copies use what live writes and queries leave.
+func newCopier(cores *sched.Cores) copier {
+	commits, appends := new(sched.Latency), new(sched.Latency)
+	pace := sched.PaceConfig{
+		First: firstCopyRate, Least: minCopyRate, Burst: store.ChunkBytes, Every: 100 * time.Millisecond,
+		Watches: []*sched.Latency{commits, appends, cores.QueryWaits()},
+	}
 	return copier{
-		turns:  make(chan struct{}, copiesAtOnce),
-		pace:   newCopyPace(time.Now()),
-		window: newCopyWindow(),
-		warn:   rate.NewLimiter(rate.Every(time.Second), 1),
-		bytes:  new(atomic.Int64),
+		commits: commits,
+		appends: appends,
+		turns:   make(chan struct{}, copiesAtOnce),
+		pace:    sched.NewPace(pace, time.Now()),
+		window:  newCopyWindow(),
+		warn:    rate.NewLimiter(rate.Every(time.Second), 1),
+		bytes:   new(atomic.Int64),
 	}
 }
 
@@ -93,7 +107,10 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 	if err := listing.decode(reply); err != nil {
 		return fmt.Errorf("the listing of node %s: %w", from.ID, err)
 	}
+	worker := h.cfg.Cores.Begin(sched.Repair)
+	defer worker.End()
 	err = im.Fetch(h.ctx, listing.body, func(req []byte) ([]byte, error) {
+		worker.End()
 		if err := h.checkRoomForCopy(s.id); err != nil {
 			return nil, err
 		}
@@ -104,8 +121,12 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 		h.metrics.copiedBytes.Add(float64(len(chunk)))
 		s.arriving.Add(int64(len(chunk)))
 		h.copies.bytes.Add(int64(len(chunk)))
-		return chunk, h.paceCopy(h.ctx, s.id, len(chunk))
+		if err := h.paceCopy(h.ctx, s.id, len(chunk)); err != nil {
+			return nil, err
+		}
+		return chunk, h.awaitCopyTurn(h.ctx, s.id, worker)
 	})
+	worker.End()
 	if err != nil {
 		return err
 	}
@@ -139,7 +160,15 @@ func (h *Host) paceCopy(ctx context.Context, id cluster.ShardID, bytes int) erro
 	if h.isRescue(id) {
 		return nil
 	}
-	return h.copies.pace.wait(ctx, bytes)
+	return h.copies.pace.Wait(ctx, bytes)
+}
+
+// awaitCopyTurn returns when serving leaves a core for a chunk of a shard.
+func (h *Host) awaitCopyTurn(ctx context.Context, id cluster.ShardID, worker *sched.Worker) error {
+	if h.isRescue(id) {
+		return nil
+	}
+	return worker.Wait(ctx)
 }
 
 // requireAlive gives up early on a source that has gone silent, since many copies may be queued for it.

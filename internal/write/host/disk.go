@@ -138,7 +138,7 @@ func (h *Host) appendDurably(records []wal.Record) {
 		h.appending.Store(0)
 		took := time.Since(start)
 		h.metrics.appendSeconds.Observe(took.Seconds())
-		h.copies.pace.appends.observe(took)
+		h.copies.appends.Observe(took)
 	}
 }
 

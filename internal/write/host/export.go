@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -132,7 +133,12 @@ func (h *Host) serveChunk(ctx context.Context, req []byte) ([]byte, error) {
 	if e == nil {
 		return nil, fault.Refused("node %s has no such export", h.cfg.ID)
 	}
+	worker := h.cfg.Cores.Begin(sched.Repair)
+	if err := h.awaitCopyTurn(ctx, e.shard, worker); err != nil {
+		return nil, err
+	}
 	chunk, err := e.Serve(asked.body)
+	worker.End()
 	if err != nil {
 		return nil, err
 	}

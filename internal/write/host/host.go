@@ -167,7 +167,7 @@ func Start(cfg Config) (*Host, error) {
 		cfg.Clock = uptime
 	}
 	h := &Host{
-		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), ticketBase: rand.Uint64() >> 1, copies: newCopier(), mover: newMover(),
+		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), ticketBase: rand.Uint64() >> 1, copies: newCopier(cfg.Cores), mover: newMover(),
 		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 		removing: make(chan struct{}, opensAtOnce),

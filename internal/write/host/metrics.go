@@ -46,7 +46,7 @@ func newMetrics(h *Host) *metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_series_counted", Help: "Series that count against the limit."},
 		func() float64 { return float64(h.series.counted.Load()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_copy_limit_bytes_per_second", Help: "The rate that live writes leave to copies of shards."},
-		func() float64 { return float64(h.copies.pace.limiter.Limit()) })
+		h.copies.pace.Rate)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_known_keys", Help: "Series that this node resolves by key, as their primary."},
 		func() float64 { return float64(h.knownKeys()) })
 	return &metrics{

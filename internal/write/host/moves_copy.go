@@ -197,7 +197,7 @@ func (c *metricCopy) send(samples [][]byte, to widen.Cursor, isHistory bool) err
 // pace lets history take what live writes leave, together with the copies of shards.
 func (c *metricCopy) pace(bytes int) (err error) {
 	for ; bytes > 0 && err == nil; bytes -= store.ChunkBytes {
-		err = c.h.copies.pace.wait(c.ctx, min(bytes, store.ChunkBytes))
+		err = c.h.copies.pace.Wait(c.ctx, min(bytes, store.ChunkBytes))
 	}
 	return err
 }

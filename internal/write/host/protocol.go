@@ -43,7 +43,7 @@ func (h *Host) step(f func(*replica.Node)) bool {
 			h.reach("committed", batch.StepOf(c.frame[0].Data))
 			pulse.Wake(h.mover.stepped)
 		} else {
-			h.copies.pace.commits.observe(time.Since(c.submitted))
+			h.copies.commits.Observe(time.Since(c.submitted))
 		}
 		c.answer(h.encodeReply(c), nil)
 	}

@@ -43,7 +43,7 @@ func (h *Host) runUpkeep() {
 		}
 		h.followRoom()
 		h.measureFootprint()
-		h.copies.pace.judge(time.Now())
+		h.copies.pace.Judge(time.Now())
 		h.forgiveFailures()
 		h.forfeitExpired()
 		h.series.tick()

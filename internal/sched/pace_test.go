@@ -1,4 +1,4 @@
-package host
+package sched
 
 import (
 	"testing"
@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const mib = 1 << 20
+const mib, paceEvery = 1 << 20, 100 * ms
 
 // bottleneck is a disk or a link, in which writes queue behind the bytes of copies.
 type bottleneck struct {
-	pace    *copyPace
+	pace    *Pace
+	writes  Latency
 	now     time.Time
 	perSec  float64
 	usual   time.Duration
@@ -20,9 +21,13 @@ type bottleneck struct {
 
 func newBottleneck(perSec float64) *bottleneck {
 	b := &bottleneck{now: time.Unix(0, 0), perSec: perSec, usual: 4 * time.Millisecond}
-	b.pace = newCopyPace(b.now)
+	b.start()
 	b.run(10*time.Second, false)
 	return b
+}
+
+func (b *bottleneck) start() {
+	b.pace = NewPace(PaceConfig{First: 64 * mib, Least: 8 * mib, Burst: mib, Every: paceEvery, Watches: []*Latency{new(Latency), &b.writes}}, b.now)
 }
 
 // run returns the mean rate of copying, and the mean time of a write.
@@ -30,15 +35,15 @@ func (b *bottleneck) run(length time.Duration, copying bool) (perSec float64, wr
 	steps := length / paceEvery
 	for range steps {
 		if copying {
-			b.backlog += float64(b.pace.limiter.Limit()) * paceEvery.Seconds()
+			b.backlog += b.pace.Rate() * paceEvery.Seconds()
 		}
 		carried := min(b.backlog, b.perSec*paceEvery.Seconds())
-		b.backlog = min(b.backlog-carried, copiesAtOnce*mib)
+		b.backlog = min(b.backlog-carried, 16*mib)
 		took := b.usual + time.Duration(b.backlog/b.perSec*float64(time.Second))
-		b.pace.copied.Add(int64(carried))
-		b.pace.commits.observe(took)
+		b.pace.passed.Add(int64(carried))
+		b.writes.Observe(took)
 		b.now = b.now.Add(paceEvery)
-		b.pace.judge(b.now)
+		b.pace.Judge(b.now)
 		perSec += carried / length.Seconds()
 		write += took / steps
 	}
@@ -65,7 +70,7 @@ func TestCopiesRecoverWhenWritesAreSlowForAnotherReason(t *testing.T) {
 
 func TestASlowFirstWriteIsNotTakenForUsual(t *testing.T) {
 	b := &bottleneck{now: time.Unix(0, 0), perSec: 48 * mib, usual: 2 * time.Second} // as while the peers start
-	b.pace = newCopyPace(b.now)
+	b.start()
 	b.run(paceEvery, false)
 	b.usual = 4 * time.Millisecond
 	b.run(5*paceEvery, false)
