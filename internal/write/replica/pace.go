@@ -3,15 +3,19 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // A disk that is slow but never stalls slows every write. Its node is left out, but only beside two members that are far
 // quicker with the same entries: in a cluster that is overloaded, dropping one would gain nothing.
 const (
-	slowPace = 500 * time.Millisecond // for a Work; a node is no longer slow at half of it
+	// A write waits for the Work in hand and then for its own. With Works quicker than slowPace it still ends within a tick, so
+	// no comparison is worth a copy. A node is no longer slow at half of that.
+	slowPace = cluster.WriteTick / 2
 	slowFor  = 20 * time.Second
 	outpace  = 4
-	// A write waits for the Work in hand and then for its own. So a few in a row that take half of stallAfter are too many.
+	// A few Works in a row that take half of stallAfter are too many.
 	longRun = 3
 	// paceLasts is how long a disk that has had nothing to do is judged by its past.
 	paceLasts = 30 * time.Second

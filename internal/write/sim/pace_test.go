@@ -38,6 +38,27 @@ func TestANodeThatIsAlwaysSlowIsLeftOut(t *testing.T) {
 	}
 }
 
+func TestADiskIsJudgedAgainstItsPeers(t *testing.T) {
+	for name, tc := range map[string]struct {
+		peers, own time.Duration
+		isLeftOut  bool
+	}{
+		"far slower":                {5 * ms, 400 * ms, true},
+		"slower by a tick":          {5 * ms, 150 * ms, true},
+		"far slower, but harmless":  {2 * ms, 60 * ms, false},
+		"among disks that are slow": {150 * ms, 400 * ms, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s scene) {
+				s.a.perWork, s.b.perWork, s.c.perWork = tc.peers, tc.peers, tc.own
+				s.slowestWrite(40 * time.Second)
+				s.must(s.view(0).Has(s.c.id) != tc.isLeftOut, "it is out only if writes gain much by that")
+				s.a.perWork, s.b.perWork, s.c.perWork = 0, 0, 0
+			})
+		})
+	}
+}
+
 func TestADiskThatIsJustShortOfStallingHoldsUpWritesBriefly(t *testing.T) {
 	for _, index := range []int{0, 2} {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
