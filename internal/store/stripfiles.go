@@ -20,7 +20,7 @@ func (r *StripReader) seekFirstLanes() error {
 	for i := range r.views {
 		v := &r.views[i]
 		first := segment.Sought{Range: segment.NoTimes()}
-		if v.filed != 0 {
+		if v.filed != 0 && v.filedUntil >= r.in.MinT {
 			first = v.sought[v.filed.First()]
 			needed = true
 		}
@@ -30,9 +30,12 @@ func (r *StripReader) seekFirstLanes() error {
 		return nil
 	}
 	for k, finder := range r.seeking {
+		finder.WantsRows = r.totals != nil
 		finder.Known = slices.Grow(finder.Known[:0], len(r.views))[:len(r.views)]
 		for i := range r.views {
 			switch e, lanes := &r.entries[k][i], r.views[i].filed; {
+			case r.inRange[k].MinT > r.views[i].filedUntil:
+				finder.Known[i] = segment.Needless
 			case !e.Settles(lanes):
 				finder.Known[i] = 0
 			case e.Present&lanes == 0:
@@ -134,6 +137,9 @@ func (f *fileRead) learn(at uint32, lanes lane.Mask) {
 
 // addLane adds lane l, which was series i of a finder's last search, and with it those that are in the same strip.
 func (f *fileRead) addLane(finder *segment.Finder, i, l int) (err error) {
+	if f.totals != nil && finder.Has(i) {
+		return f.totals.totalLane(f, finder, i, l)
+	}
 	key := f.view.sought[l].Key
 	if f.file.Remote() && finder.Has(i) {
 		if err := finder.Fetch(i, key); err != nil {

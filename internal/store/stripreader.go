@@ -42,6 +42,7 @@ type StripReader struct {
 	Absent               []lane.Mask
 	MarkedFrom, MarkedTo int32
 
+	totals       *TotalsReader // unless it is nil, takes what the files have
 	in           Range
 	files        []*shardfile.File
 	inRange      []*shardfile.File

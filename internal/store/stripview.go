@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 
@@ -23,6 +24,8 @@ const maxStripRows = 1 << 19
 type stripView struct {
 	mask  lane.Mask // the lanes that it can read
 	filed lane.Mask // of those, the lanes that may need files
+	// filedUntil is the time after which files are not needed, since an Inner has the rest.
+	filedUntil int64
 	// id is the live strip that has all of those, or else zero.
 	id StripID
 	// sought has their keys and lives, or only the first one's if the files' indexes settle them all.
@@ -56,6 +59,7 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 	for i := range strips {
 		v := &r.views[i]
 		v.id = StripID{}
+		v.filedUntil = math.MaxInt64
 		v.tables.from = len(r.tables)
 		if strips[i].filed != nil {
 			r.viewFiled(v, &strips[i])

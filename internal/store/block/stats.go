@@ -122,3 +122,9 @@ func (st *Stats) Extend(next Stats, want Want) bool {
 	st.Skipped = st.Skipped + next.Skipped
 	return st.round()
 }
+
+// AddSum adds the Sum and the Lost of other samples, and reports whether the sum is still finite.
+func (st *Stats) AddSum(sum, lost float64) bool {
+	st.add(sum, lost)
+	return st.round()
+}

@@ -80,16 +80,7 @@ func (w *Writer) finish(dst []byte, offset int64, seed uint32, keys []byte) (_ [
 	}
 	at = offset + int64(len(dst))
 	w.lastAt = timeline
-	w.body = binary.AppendUvarint(w.body[:0], uint64(at-timeline))
-	if keys != nil {
-		w.body = wire.AppendBytes(w.body, keys)
-	}
-	w.body = append(w.body, w.directory...)
-	dst = binary.LittleEndian.AppendUint32(dst, wire.Checksum(w.spans)^wire.Checksum(w.body)^seed)
-	if keys != nil {
-		dst = append(dst, stripMark)
-	}
-	dst = append(wire.AppendBytes(dst, w.body), w.bodies...)
+	dst = w.appendAfterTimeline(dst, at-timeline, seed, keys)
 	w.MaxT = 0
 	w.Samples = 0
 	w.blockCount = 0
@@ -99,6 +90,33 @@ func (w *Writer) finish(dst []byte, offset int64, seed uint32, keys []byte) (_ [
 	w.bodies = w.bodies[:0]
 	return dst, at
 }
+
+// appendAfterTimeline appends the record or strip, whose timeline begins so many bytes before it.
+func (w *Writer) appendAfterTimeline(dst []byte, back int64, seed uint32, keys []byte) []byte {
+	w.body = binary.AppendUvarint(w.body[:0], uint64(back))
+	if keys != nil {
+		w.body = wire.AppendBytes(w.body, keys)
+	}
+	w.body = append(w.body, w.directory...)
+	dst = binary.LittleEndian.AppendUint32(dst, wire.Checksum(w.spans)^wire.Checksum(w.body)^seed)
+	if keys != nil {
+		dst = append(dst, stripMark)
+	}
+	return append(wire.AppendBytes(dst, w.body), w.bodies...)
+}
+
+// AppendCopy appends the record so far, or with keys the strip, so that it can be read with no other bytes of the file. It returns
+// where that is to be opened.
+func (w *Writer) AppendCopy(dst []byte, seed uint32, keys []byte) (_ []byte, at int) {
+	dst = append(dst, 0) // Readers take offset 0 for no timeline.
+	timeline := len(dst)
+	dst = append(wire.AppendBytes(dst, w.spans), w.times...)
+	at = len(dst)
+	return w.appendAfterTimeline(dst, int64(at-timeline), seed, keys), at
+}
+
+// Blocks counts the blocks of the record so far, or the tiles of the strip.
+func (w *Writer) Blocks() int { return w.blockCount }
 
 // TimelineBytes returns the length of the last record's timeline.
 func (w *Writer) TimelineBytes() int { return len(w.last) }

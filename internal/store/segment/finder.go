@@ -14,6 +14,8 @@ type Finder struct {
 	Timeline block.Timeline // of the record that was opened last
 	// Known is empty, or has for each series of the next search its Offset, or Needless, or 0 to search for it.
 	Known []uint32
+	// WantsRows says that the caller will try OpenRow first.
+	WantsRows bool
 
 	s        *Segment
 	data     []byte   // the file, or of a stub the part in hand, which starts at Timeline.Base
@@ -167,7 +169,7 @@ func (f *Finder) settle(series []Sought) error {
 			continue
 		} else if known != 0 {
 			f.found[i] = known
-			block.PrefetchDirectory(f.data, int(known), int(f.blocks))
+			f.prefetchDirectory(known)
 			continue
 		}
 		at, k := int(near), series[i].Key
@@ -176,7 +178,7 @@ func (f *Finder) settle(series []Sought) error {
 		}
 		if at < t.len() && t.key(at) == k {
 			f.found[i] = uint32(max(t.offset(at), 1))
-			block.PrefetchDirectory(f.data, int(f.found[i]), int(f.blocks))
+			f.prefetchDirectory(f.found[i])
 		} else if f.verified != at+1 {
 			if err := t.verify(at-1, at); err != nil {
 				return err
@@ -187,11 +189,22 @@ func (f *Finder) settle(series []Sought) error {
 	return nil
 }
 
-// prefetchBlocks asks for what the directories point to.
+func (f *Finder) prefetchDirectory(at uint32) {
+	if f.WantsRows {
+		f.s.totals.prefetchSlot(at)
+	}
+	block.PrefetchDirectory(f.data, int(at), int(f.blocks))
+}
+
+// prefetchBlocks asks for what the directories point to, or for the rows that take its place.
 func (f *Finder) prefetchBlocks() {
-	timeline := 0
+	timeline, whole := 0, f.from == 0 && f.to == 1
 	for _, at := range f.found {
-		if at != 0 && f.s.remote == nil {
+		if at == 0 {
+			continue
+		}
+		hasRow := f.WantsRows && f.s.totals.prefetchRow(at)
+		if f.s.remote == nil && (!hasRow || !whole) {
 			timeline = block.PrefetchBlocks(f.data, int(at), timeline, f.from, f.to)
 		}
 	}

@@ -49,6 +49,7 @@ func (w *Writer) endPart() {
 type Draft struct {
 	parts   []byte
 	retired []Entry
+	totals  totalsSection
 }
 
 // MergeForBucket is Merge or MergeDense for the samples of a remote file.
@@ -64,7 +65,9 @@ func MergeForBucket(ctx context.Context, out io.Writer, inputs []*Segment, floor
 	}
 	w.endPart()
 	w.sections = nonceField.AppendText(nil, rand.Text())
-	return &Draft{w.parts.entries, retired}, w.Finish(nil)
+	draft := &Draft{w.parts.entries, retired, w.totals.section()}
+	w.totals = nil // Only the stub has them.
+	return draft, w.Finish(nil)
 }
 
 // WriteStub writes the stub of the samples that MergeForBucket wrote. Segment.Object gives object back.
@@ -83,5 +86,5 @@ func (d *Draft) WriteStub(ctx context.Context, out io.Writer, samples *Segment, 
 	if err != nil {
 		return err
 	}
-	return w.finish(object, d.parts, d.retired)
+	return w.finish(object, d.parts, d.totals, d.retired)
 }

@@ -47,6 +47,7 @@ type Segment struct {
 	data           []byte
 	records, pages table
 	labels         labelIndex
+	totals         totalsSection
 	remote         *remote  // nil unless it is a stub
 	sourcePages    sync.Map // by metric: what pagesBySource has returned
 }
@@ -142,6 +143,10 @@ func (s *Segment) readSections(sections []byte) error {
 				return block.ErrCorrupt
 			}
 			s.remote.digests = r.Rest()
+		case totalsField:
+			if err := s.openTotals(r.Rest()); err != nil {
+				return err
+			}
 		case fencesField:
 			if !s.records.openFences(s.data, r.Uvarint()) {
 				return block.ErrCorrupt

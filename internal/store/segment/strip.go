@@ -31,10 +31,13 @@ func sourceSeed(source uint64) uint32 { return uint32(source>>16) ^ uint32(sourc
 func appendLaneKeys(dst []byte, keys *[lane.Count]Key, used lane.Mask) []byte {
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(used))
 	for l := range used.All() {
-		dst = binary.LittleEndian.AppendUint16(dst, uint16(keys[l].Hi))
-		dst = binary.LittleEndian.AppendUint64(dst, keys[l].Lo)
+		dst = appendLaneKey(dst, keys[l])
 	}
 	return dst
+}
+
+func appendLaneKey(dst []byte, k Key) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint16(dst, uint16(k.Hi)), k.Lo)
 }
 
 // open opens the strip at an offset, to which the table's entry for k points, and returns k's lane.

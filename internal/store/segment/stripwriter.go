@@ -85,8 +85,7 @@ func (w *Writer) endStrip(keys *[lane.Count]Key) {
 	}
 	w.span.widen(w.record.MinT, w.record.MaxT)
 	s.bytes = appendLaneKeys(s.bytes[:0], keys, s.present)
-	var at int64
-	w.buf, at = w.record.FinishStrip(w.buf, w.flushed, sourceSeed(keys[s.present.First()].Source()), s.bytes)
+	at := w.finishInHand(keys[s.present.First()], s.bytes)
 	for l := range s.present.All() {
 		w.list(keys[l], at)
 	}

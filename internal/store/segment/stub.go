@@ -51,7 +51,7 @@ func (w *stubWriter) endGroup() {
 	w.group = w.group[:0]
 }
 
-func (w *stubWriter) finish(object, parts []byte, retired []Entry) error {
+func (w *stubWriter) finish(object, parts []byte, totals totalsSection, retired []Entry) error {
 	w.endGroup()
 	if len(w.records) == 0 {
 		w.samples = 0
@@ -71,6 +71,7 @@ func (w *stubWriter) finish(object, parts []byte, retired []Entry) error {
 	if len(w.digests) > 0 {
 		w.sections = digestsField.AppendBytes(w.sections, w.digests)
 	}
+	w.addTotals(totals)
 	return w.Finish(retired)
 }
 
@@ -111,7 +112,7 @@ func (s *Segment) stubWithout(ctx context.Context, out io.Writer, r *Removal, re
 	if err != nil {
 		return err
 	}
-	return w.finish(s.remote.object, parts.entries, retired)
+	return w.finish(s.remote.object, parts.entries, s.totals, retired)
 }
 
 // Localize writes an ordinary segment with all that a stub has. samples is the whole of its object.

@@ -30,8 +30,9 @@ type Writer struct {
 	span, retired  Range
 	samples        int64
 	dense, repacks bool
-	parts          *partWriter // nil unless the samples are for a bucket
-	sections       []byte      // beyond those of every segment
+	parts          *partWriter   // nil unless the samples are for a bucket
+	totals         *totalsWriter // nil until there is a row
+	sections       []byte        // beyond those of every segment
 }
 
 // entry says where a series' record or strip lies.
@@ -81,10 +82,26 @@ func (w *Writer) endRecord(k Key) {
 	}
 	w.span.widen(w.record.MinT, w.record.MaxT)
 	w.samples += int64(w.record.Samples)
-	var at int64
-	w.buf, at = w.record.Finish(w.buf, w.flushed, k.seed())
+	at := w.finishInHand(k, nil)
 	w.list(k, at)
 	w.endPartIfFull()
+}
+
+// finishInHand writes the record in hand, or with keys the strip, and returns its offset. k is any of its series.
+func (w *Writer) finishInHand(k Key, keys []byte) (at int64) {
+	totalled := w.wantsTotals()
+	if totalled {
+		w.totalInHand(k, keys)
+	}
+	if keys == nil {
+		w.buf, at = w.record.Finish(w.buf, w.flushed, k.seed())
+	} else {
+		w.buf, at = w.record.FinishStrip(w.buf, w.flushed, sourceSeed(k.Source()), keys)
+	}
+	if totalled {
+		w.listTotals(k, at)
+	}
+	return at
 }
 
 // list enters a series in the table.
@@ -132,6 +149,7 @@ func (w *Writer) flush() {
 // Finish writes the catalog of the given series, which it reorders, and ends the file.
 func (w *Writer) Finish(retired []Entry) error {
 	w.endSource()
+	w.addTotals(w.totals.section())
 	w.addCatalog(retired)
 	labelIndex := w.addLabelIndex(retired)
 	fences := w.addFences()

@@ -196,3 +196,26 @@ func (t *Tile) Absent(row int) lane.Mask {
 	}
 	return ^t.Used
 }
+
+// Samples returns the first and the last of the rows [from, to) in which a lane has no hole, and how many such rows there are.
+func (t *Tile) Samples(l int, from, to int32) (first, last int32, count int) {
+	next := from // the first row that no hole so far rules out
+	take := func(end int32) {
+		if next >= end {
+			return
+		}
+		if count == 0 {
+			first = next
+		}
+		last = end - 1
+		count += int(end - next)
+	}
+	for _, h := range t.Holes {
+		if (h.Absent | h.Stale).Has(l) {
+			take(min(h.From, to))
+			next = max(next, h.To)
+		}
+	}
+	take(to)
+	return first, last, count
+}

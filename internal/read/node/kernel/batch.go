@@ -26,6 +26,9 @@ const shortLife = 12 * 3600_000
 
 // readsTogether reports whether a store.StripReader is the quickest way to the samples that g needs of a series with a long life.
 func (p *Program) readsTogether(g leaf.Grid) bool {
+	if p.usesTotals(g) {
+		return true
+	}
 	reach, gap := int64(maxReadReach), int64(loadCost)
 	if p.window.needs != needsAll {
 		reach, gap = maxEndsReach, 8*loadCost

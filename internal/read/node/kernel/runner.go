@@ -23,6 +23,8 @@ type Runner struct {
 	Trim bool
 	// Floor, unless it is 0, hides the samples before that time.
 	Floor int64
+	// Inner, unless it is nil, keeps the middle of long windows for the next runner. It must be of one program and one shard.
+	Inner *store.Inner
 
 	program  *Program
 	inner    *Runner // of a subquery, once it has been needed
@@ -31,6 +33,7 @@ type Runner struct {
 	strips   store.StripList
 	lanes    lanes
 	atEnds   atEnds
+	totals   *store.TotalsReader // nil until needed
 	out      []lane.Row
 	rows     partial.Rows
 	samples  store.Samples
@@ -82,6 +85,7 @@ func (r *Runner) Release() {
 	r.inner = nil
 	r.Trim = false
 	r.Floor = 0
+	r.Inner = nil
 	r.frame.ctx = nil
 	r.frame.err = nil
 	if r.capacity.charged > store.SliceBytes { // Its lists still point at histograms that nobody is charged for.

@@ -45,6 +45,9 @@ type rowsVisit func(i int, g leaf.Grid, m lane.Mask, v []lane.Row) error
 
 // eachWindowRows visits every strip once.
 func (r *Runner) eachWindowRows(sh *store.Shard, strips []store.Strip, g leaf.Grid, visit rowsVisit) error {
+	if r.program.usesTotals(g) {
+		return r.eachFromTotals(sh, strips, g, visit)
+	}
 	kernel, ok := r.program.window.ofRows.(endsKernel)
 	if !ok || g.N > maxEndsSteps || r.Floor != 0 {
 		return r.eachFromRows(sh, strips, g, visit)

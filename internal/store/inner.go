@@ -1,0 +1,230 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"sync"
+	"weak"
+
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/shardfile"
+)
+
+// Inner keeps the middle of a sliding window, so that the next read of a strip takes only the window's two ends.
+//
+// It has the totals of all that a shard's files hold of each strip after one time, the cut. Files never change, so nothing need
+// tell it of late samples or deletions: it starts again when the shard has other files, or the window's start passes the cut.
+// It is safe for concurrent use. The zero value is ready.
+type Inner struct {
+	mu      sync.RWMutex
+	current *innerRows
+}
+
+// innerRows is an Inner between two fresh starts.
+type innerRows struct {
+	files innerFiles
+	cut   int64
+	// Strips that had nothing up to the cut may still have samples before emptyFrom.
+	emptyFrom int64
+	places    map[innerKey]uint32 // in data
+	// data has for each strip: a byte that is 1 if it had samples up to the cut, the mask of the lanes that have no totals,
+	// and a row for the rest.
+	data []byte
+}
+
+// innerFiles tells one list of files from another, without keeping deleted files mapped. A shard replaces its list, or appends to it.
+type innerFiles struct {
+	first weak.Pointer[*shardfile.File]
+	count int
+}
+
+// innerKey names some lanes of a live strip, or some retired series in their lanes.
+type innerKey struct{ strip, lanes uint64 }
+
+const (
+	// The cut lies this share of the window after its start, or mostSlack if that is less.
+	slackShare, mostSlack = 16, 30 * 60_000
+	innerHeaderSize       = 3
+)
+
+// Bytes estimates the memory of x, which may be nil.
+func (x *Inner) Bytes() int64 {
+	const perPlace = 40
+	if x == nil {
+		return 0
+	}
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if x.current == nil {
+		return 0
+	}
+	return int64(perPlace*len(x.current.places) + cap(x.current.data))
+}
+
+// rowsFor returns the rows that suit a list of files and a range.
+func (x *Inner) rowsFor(files []*shardfile.File, in Range) *innerRows {
+	suit := func(rows *innerRows) bool {
+		return rows != nil && rows.files.count == len(files) && rows.files.first.Value() == &files[0] && in.MinT <= rows.cut+1
+	}
+	x.mu.RLock()
+	rows := x.current
+	x.mu.RUnlock()
+	if suit(rows) {
+		return rows
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if !suit(x.current) {
+		x.current = &innerRows{
+			files: innerFiles{weak.Make(&files[0]), len(files)}, cut: in.MinT + min((in.MaxT-in.MinT)/slackShare, mostSlack),
+			emptyFrom: math.MinInt64, places: map[innerKey]uint32{},
+		}
+	}
+	return x.current
+}
+
+// innerRead is the use of an Inner for the strips of one view.
+type innerRead struct {
+	of    *Inner
+	rows  *innerRows // nil if the view has no use for it
+	from  int64      // the start of the range
+	keys  [viewStrips]innerKey
+	found [viewStrips][]byte
+
+	// What the view adds to the rows.
+	added []innerKey
+	ends  []int
+	data  []byte
+
+	totals *segment.Totals // scratch
+}
+
+// begin looks up the strips of a view, and tells the view which files those that it finds still need.
+func (ir *innerRead) begin(x *Inner, r *StripReader, strips []Strip) {
+	ir.rows = nil
+	if x == nil || len(r.inRange) == 0 {
+		return
+	}
+	for _, f := range r.files {
+		if f.MaxT > r.in.MaxT { // The range ends before the files do.
+			return
+		}
+	}
+	ir.of = x
+	ir.rows = x.rowsFor(r.files, r.in)
+	ir.from = r.in.MinT
+	ir.added = ir.added[:0]
+	ir.ends = ir.ends[:0]
+	ir.data = ir.data[:0]
+	for i := range strips {
+		ir.keys[i] = innerKeyOf(&r.views[i], &strips[i])
+	}
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for i := range strips {
+		ir.found[i] = nil
+		place, ok := ir.rows.places[ir.keys[i]]
+		if !ok {
+			continue
+		}
+		ir.found[i] = ir.rows.data[place:]
+		r.views[i].filedUntil = ir.rows.cut
+		if ir.found[i][0] == 0 && ir.from >= ir.rows.emptyFrom {
+			r.views[i].filedUntil = math.MinInt64
+		}
+	}
+}
+
+// innerKeyOf returns the zero key for a view that needs no files, or whose lanes are of several replicas.
+func innerKeyOf(v *stripView, s *Strip) innerKey {
+	switch {
+	case v.filed == 0:
+		return innerKey{}
+	case s.filed != nil: // Keys are SHA-256, so two lists agree in these 128 bits only if they are the same.
+		life := uint64(s.filed.life.first)<<32 ^ uint64(s.filed.life.end) // An older handle may not show what was written since.
+		key := innerKey{s.filed.keys[v.filed.First()].Lo ^ life, uint64(v.filed)}
+		for l := range v.filed.All() {
+			key.lanes ^= bits.RotateLeft64(s.filed.keys[l].Lo, 4*l+1)
+		}
+		return key
+	case v.id == StripID{}:
+		return innerKey{}
+	}
+	return innerKey{uint64(v.id.Number)<<32 | uint64(v.id.Serial), uint64(v.filed)}
+}
+
+func (ir *innerRead) covers(i int) bool { return ir.rows != nil && ir.keys[i] != innerKey{} }
+
+// end keeps the rows that the view has made.
+func (ir *innerRead) end() {
+	x, rows := ir.of, ir.rows
+	ir.of = nil
+	ir.rows = nil
+	clear(ir.found[:])
+	if rows == nil || len(ir.added) == 0 {
+		return
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	rows.emptyFrom = max(rows.emptyFrom, ir.from)
+	start := 0
+	for k, key := range ir.added {
+		if _, known := rows.places[key]; !known && len(rows.data) < math.MaxInt32 {
+			rows.places[key] = uint32(len(rows.data))
+			rows.data = append(rows.data, ir.data[start:ir.ends[k]]...)
+		}
+		start = ir.ends[k]
+	}
+}
+
+// addFilesWithInner is addFiles for the whole range. It reads the files after the cut only if the Inner lacks the strip.
+func (r *TotalsReader) addFilesWithInner(i int) error {
+	ir, v := &r.inner, &r.strips.views[i]
+	if v.filedUntil >= ir.from {
+		if err := r.addFiles(&r.totals, i, segment.Range{MinT: ir.from, MaxT: ir.rows.cut}); err != nil {
+			return err
+		}
+	}
+	entry := ir.found[i]
+	if entry == nil {
+		var err error
+		if entry, err = r.makeInner(i); err != nil {
+			return err
+		}
+	}
+	failed := lane.Mask(binary.LittleEndian.Uint16(entry[1:]))
+	r.totals.Failed |= failed
+	lanes := segment.OwnLanes(v.filed &^ failed)
+	_, err := r.totals.AddRow(entry[innerHeaderSize:], segment.AllTimes(), &lanes)
+	return err
+}
+
+// makeInner returns the entry of strip i, whose samples up to the cut are in r.totals.
+func (r *TotalsReader) makeInner(i int) ([]byte, error) {
+	ir, sr := &r.inner, &r.strips
+	lanes := sr.views[i].filed
+	if ir.totals == nil {
+		ir.totals = new(segment.Totals)
+	}
+	t := ir.totals
+	r.prepare(t)
+	t.Reset(lanes)
+	if err := r.addFiles(t, i, segment.Range{MinT: ir.rows.cut + 1, MaxT: sr.in.MaxT}); err != nil {
+		return nil, err
+	}
+	var begun byte
+	for l := range lanes.All() {
+		if r.totals.Lanes[l].Count > 0 || r.totals.Failed.Has(l) {
+			begun = 1
+		}
+	}
+	failed := lanes & (t.Failed | t.Unlisted | ^sr.Mask)
+	start := len(ir.data)
+	ir.data = binary.LittleEndian.AppendUint16(append(ir.data, begun), uint16(failed))
+	ir.data = t.AppendRow(ir.data, lanes&^failed)
+	ir.added = append(ir.added, ir.keys[i])
+	ir.ends = append(ir.ends, len(ir.data))
+	return ir.data[start:], nil
+}
