@@ -26,7 +26,7 @@
 // The files, by job:
 //
 //	following the plan   keeper, state, family, summary, moves, budget, holdings, spoil, metrics
-//	a part's series      feed, news, slow, part, start, retired, groups, intern, index, and package members
+//	a part's series      feed, news, slow, part, start, retired, resting, groups, intern, index, and package members
 //	evaluating           eval, fold, scratch, and package memo
 //	upkeep               upkeep, share, cadence, seal, standby
 //	reads                read, visit, filter, column, lookups, open

@@ -15,6 +15,7 @@ import (
 // evalSeries visits the values of some series, in any order, each on a part of g outside which it has none.
 func (sc *scratch) evalSeries(p *part, series []store.Series, g leaf.Grid, v kernel.Visitor) error {
 	r := sc.runnerOf(p.summary)
+	r.Inner = p.inner
 	counting := kernel.Visitor{Steps: func(i int, steps *partial.Steps) {
 		sc.read += r.SamplesRead
 		v.Steps(i, steps)
@@ -43,6 +44,7 @@ func (sc *scratch) evalSeries(p *part, series []store.Series, g leaf.Grid, v ker
 func (sc *scratch) evalStrips(p *part, strips []store.Strip, g leaf.Grid, mark func() store.Mark, v memo.Visitor) error {
 	sc.unsettled = resize(sc.unsettled, len(strips))
 	r := sc.runnerOf(p.summary)
+	r.Inner = p.inner
 	err := r.EvalStrips(sc.store, strips, g, sc.unsettled, func(i int, rows *partial.Rows) {
 		sc.read += r.SamplesRead
 		v.Rows(i, rows)

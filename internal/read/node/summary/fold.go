@@ -148,38 +148,56 @@ func (f *folder) foldConstants(places []int32, g leaf.Grid) []int32 {
 		return places
 	}
 	floor := f.sc.store.Floor() + f.sc.store.FloorReach()
-	steps := &f.sc.cutSteps
 	return slices.DeleteFunc(places, func(i int32) bool {
 		r := &f.retired.list[i]
 		if !r.constantOn(g, f.summary, floor) {
 			return false
 		}
-		steps.Resize(g)
-		for j := range steps.V {
-			steps.V[j] = r.plateau.Value
-		}
-		f.addSteps(r.group, r.series.Labels(), steps)
+		f.addConstantOf(r.series.Labels(), r.group, r.plateau.Value, g)
 		return true
 	})
 }
 
-func (f *folder) evaluateRetirees(places []int32, g leaf.Grid) error {
-	if len(places) == 0 {
-		return nil
+// addConstant adds one value at every step of g, for a summary that keeps no labels of its series.
+func (f *folder) addConstant(group int32, value float64, g leaf.Grid) {
+	f.addConstantOf(labels.EmptyLabels(), group, value, g)
+}
+
+func (f *folder) addConstantOf(series labels.Labels, group int32, value float64, g leaf.Grid) {
+	steps := &f.sc.cutSteps
+	steps.Resize(g)
+	for j := range steps.V {
+		steps.V[j] = value
 	}
-	sc, list := f.sc, f.retired.list
+	f.addSteps(group, series, steps)
+}
+
+func (f *folder) evaluateRetirees(places []int32, g leaf.Grid) error {
+	sc := f.sc
 	sc.series = sc.series[:0]
+	sc.owners = sc.owners[:0]
 	for _, i := range places {
-		sc.series = append(sc.series, list[i].series)
+		r := &f.retired.list[i]
+		sc.series = append(sc.series, r.series)
+		sc.owners = append(sc.owners, r.group)
+	}
+	return f.evaluateSeries(g)
+}
+
+// evaluateSeries adds the values of sc.series, whose groups are in sc.owners.
+func (f *folder) evaluateSeries(g leaf.Grid) error {
+	sc := f.sc
+	if len(sc.series) == 0 {
+		return nil
 	}
 	return sc.evalSeries(f.part, sc.series, g, kernel.Visitor{
 		Rows: func(indexes *[lane.Count]int32, rows *partial.Rows) {
 			for l := range rows.Mask.All() {
-				sc.uniform[l] = list[places[indexes[l]]].group
+				sc.uniform[l] = sc.owners[indexes[l]]
 			}
 			f.addRows(&sc.uniform, f.labelsOf(sc.series, indexes, rows.Mask), rows)
 		},
-		Steps: func(i int, steps *partial.Steps) { f.addSteps(list[places[i]].group, sc.series[i].Labels(), steps) },
+		Steps: func(i int, steps *partial.Steps) { f.addSteps(sc.owners[i], sc.series[i].Labels(), steps) },
 	})
 }
 

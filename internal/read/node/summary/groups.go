@@ -128,6 +128,7 @@ func (p *part) reviewLocked() {
 		r := &p.retired.list[i]
 		r.group = renumbered[r.group]
 	}
+	p.rebuildRestingLocked(renumbered)
 	p.groups = tight.Shrink(slices.DeleteFunc(p.groups, expired))
 	p.groupIndex = extend(nil, groupList{p})
 	p.reindexLocked(renumbered)

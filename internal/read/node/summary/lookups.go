@@ -15,20 +15,21 @@ type lookups struct {
 	building sync.Mutex
 	columns  []*column
 	strips   *members.ByGroup
-	retirees *tight.Lists[int32] // their places, by group
+	// These have places, by group.
+	retirees, resters *tight.Lists[int32]
 }
 
 func (l *lookups) bytes() int {
 	l.building.Lock()
 	defer l.building.Unlock()
-	n := l.strips.Bytes() + l.retirees.Bytes()
+	n := l.strips.Bytes() + l.retirees.Bytes() + l.resters.Bytes()
 	for _, c := range l.columns {
 		n += c.bytes()
 	}
 	return n
 }
 
-// columnLocked returns the index of one label. It needs only the shared lock, as do the next two.
+// columnLocked returns the index of one label. It needs only the shared lock, as do the next three.
 func (p *part) columnLocked(name string) *column {
 	l := &p.lookups
 	l.building.Lock()
@@ -52,19 +53,28 @@ func (p *part) stripsByGroupLocked() *members.ByGroup {
 }
 
 func (p *part) retireesByGroupLocked() *tight.Lists[int32] {
-	l := &p.lookups
+	return p.lookups.places(&p.lookups.retirees, len(p.retired.list), func(i int) int32 { return p.retired.list[i].group })
+}
+
+func (p *part) restersByGroupLocked() *tight.Lists[int32] {
+	return p.lookups.places(&p.lookups.resters, len(p.resting.list), func(i int) int32 { return p.resting.list[i].group })
+}
+
+// places returns one of the lists of places. If that is missing, it builds it for so many series.
+func (l *lookups) places(lists **tight.Lists[int32], n int, groupOf func(i int) int32) *tight.Lists[int32] {
 	l.building.Lock()
 	defer l.building.Unlock()
-	if l.retirees == nil {
-		l.retirees = new(tight.Lists[int32])
-		for i := range p.retired.list {
-			if g := p.retired.list[i].group; g != returned {
-				l.retirees.Add(g, int32(i))
+	if *lists == nil {
+		built := new(tight.Lists[int32])
+		for i := range n {
+			if g := groupOf(i); g != returned {
+				built.Add(g, int32(i))
 			}
 		}
-		l.retirees.Pack()
+		built.Pack()
+		*lists = built
 	}
-	return l.retirees
+	return *lists
 }
 
 // admitLocked makes members of some arrivals.
@@ -105,4 +115,5 @@ func (p *part) setMembershipLocked(m membership) {
 	p.lookups.columns = nil
 	p.lookups.strips = nil
 	p.lookups.retirees = nil
+	p.lookups.resters = nil
 }

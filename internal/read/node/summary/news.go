@@ -204,6 +204,7 @@ func (p *part) absorbLocked(sc *scratch) {
 		}
 	}
 	admit()
+	p.repoolLocked()
 	if floor > p.floor {
 		until := p.feed.cutUntil(floor) + reach
 		for g := 0; g < len(p.groups) && until > p.lo; g++ {
@@ -219,7 +220,7 @@ func (p *part) appendNewcomerLocked(dst []members.Arrival, n *news, sc *scratch)
 	if n.Kind == store.Birth {
 		through = min(through, p.summary.before(n.Time))
 	}
-	if r := p.retired.find(n.Series.ID); r != nil {
+	if r := p.findRetireeLocked(n.Series.ID); r != nil {
 		through = min(through, r.through)
 		p.countLocked(r.group, -1)
 		r.group = returned
@@ -255,12 +256,15 @@ func (p *part) absorbChangeLocked(n *news) {
 	}
 	m.Lanes &^= lane.Only(i)
 	p.countLocked(group, -1)
-	p.addRetireeLocked(retiree{series: n.Series, newest: n.Time, through: m.Through, group: group})
+	p.addRetireeLocked(retiree{series: n.Series, newest: n.Time, through: m.Through, group: group}, forever)
 }
 
 // reviseRetireeLocked follows a rewrite. A retired bucket of a histogram changes when a replica's backlog of the others comes.
 func (p *part) reviseRetireeLocked(n *news) {
-	if r := p.retired.find(n.Series.ID); r != nil && n.Kind == rewrite {
+	if n.Kind != rewrite {
+		return
+	}
+	if r := p.findRetireeLocked(n.Series.ID); r != nil {
 		r.series = r.series.With(r.series.Labels()) // The handle of a selection may not show what was written since.
 		r.newest = max(r.newest, n.until)
 		r.measured = false

@@ -42,6 +42,13 @@ type openWork struct {
 // evaluateLocked adds the values of the selected series to the result. If stored is set, it adds only those past their watermarks.
 // If they are many, it shares them with helpers, each with a visit and a table of its own, which work under the caller's lock.
 func (v *visit) evaluateLocked(stored bool) error {
+	open := v.grid
+	if stored {
+		open = open.Within(v.part.sealed+1, math.MaxInt64)
+	}
+	if err := v.foldRestingLocked(open); err != nil {
+		return err
+	}
 	work := &openWork{stored: stored, batch: min(v.summary.batch, v.helpers.each)}
 	work.tasks = v.openTasksLocked(stored)
 	work.retirees = v.openRetireesLocked(stored)

@@ -28,6 +28,7 @@ type part struct {
 	summary  *summary
 	feed     *feed
 	sketches *kernel.Panes // for long quantile windows, else nil; it has its own locks
+	inner    *store.Inner  // likewise for long windows that have totals
 
 	// These are guarded by feed.mu.
 	inbox      []*news    // emptied only while mu is held too
@@ -84,7 +85,8 @@ type part struct {
 type membership struct {
 	members    members.Set
 	retired    retirees
-	series     int // in both
+	resting    resters
+	series     int // in all three
 	groups     []group
 	groupIndex index
 	labelBytes int64 // of the groups
@@ -100,6 +102,9 @@ func newPart(s *summary, f *feed) *part {
 	p := &part{
 		seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.floor,
 		sealed: never, stride: s.leastStride(), reviewed: s.clock.Load(), interned: s.interner.epoch.Load(),
+	}
+	if s.hasTotals {
+		p.inner = new(store.Inner)
 	}
 	p.mu.Spoiled = &f.spoiled
 	p.due.Store(forever)
@@ -156,7 +161,7 @@ func (p *part) bytesLocked() int64 {
 	for _, sl := range p.slabs {
 		n += sl.bytes()
 	}
-	return int64(n+p.lookups.bytes()) + p.sketches.Bytes() + p.labelBytes
+	return int64(n+p.resting.bytes()+p.lookups.bytes()) + p.inner.Bytes() + p.sketches.Bytes() + p.labelBytes
 }
 
 // release ends a part that its feed no longer lists.

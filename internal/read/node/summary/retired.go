@@ -81,59 +81,77 @@ func (r *retiree) matters(s *summary) bool {
 	return unsealed || r.reaches(s) >= s.openFrom()
 }
 
-// addRetireeLocked takes in a series that is no member, if it matters.
-func (p *part) addRetireeLocked(r retiree) {
+// addRetireeLocked takes in a series that is no member, if it matters. edge is as for restLocked, or forever if it is not to rest.
+func (p *part) addRetireeLocked(r retiree, edge int64) {
 	if !r.matters(p.summary) {
 		return
 	}
 	if !p.summary.needsLabels {
 		r.series = r.series.WithLabels(p.summary.name)
 	}
+	p.countLocked(r.group, +1)
+	if !p.restLocked(&r, edge) {
+		p.listRetireeLocked(r)
+	}
+}
+
+func (p *part) listRetireeLocked(r retiree) {
 	place := p.retired.add(r)
 	if p.lookups.retirees != nil {
 		p.lookups.retirees.Add(r.group, place)
 	}
-	p.countLocked(r.group, +1)
 }
 
-// measureRetireesLocked finds the plateaus of those that are new. It lets go of the lock now and then.
-func (p *part) measureRetireesLocked(sc *scratch) (err error) {
-	const few = 64
-	s := p.summary
-	if s.leaf.Reach < plateauReach || !s.program.HasPlateaus() {
-		return nil
+func (s *summary) hasPlateaus() bool { return s.leaf.Reach >= plateauReach && s.program.HasPlateaus() }
+
+// measure finds the plateaus of those of some retirees that are new, and reports whether there were any.
+func (s *summary) measure(some []retiree, sc *scratch) (bool, error) {
+	if !s.hasPlateaus() {
+		return false, nil
 	}
-	for i, done := 0, 0; i < len(p.retired.list) && err == nil; i++ {
-		r := &p.retired.list[i]
+	sc.series = sc.series[:0]
+	sc.owners = sc.owners[:0]
+	for i := range some {
+		r := &some[i]
 		if r.measured || r.group == returned {
 			continue
 		}
 		r.measured = true
-		if sc.store.RemoteUntil(r.series, s.edge()-s.leaf.Reach) { // Its plateau is over, and only the bucket could tell it.
-			continue
-		}
-		r.plateau, err = sc.runnerOf(s).Plateau(sc.store, r.series)
-		done++
-		if done%few == 0 && !p.makeWayLocked(sc) {
-			break
+		if !sc.store.RemoteUntil(r.series, s.edge()-s.leaf.Reach) { // Or its plateau is over, and only the bucket could tell it.
+			sc.series = append(sc.series, r.series)
+			sc.owners = append(sc.owners, int32(i))
 		}
 	}
-	return err
+	if len(sc.series) == 0 {
+		return false, nil
+	}
+	return true, sc.runnerOf(s).Plateaus(sc.store, sc.series, func(k int, p kernel.Plateau) { some[sc.owners[k]].plateau = p })
 }
 
-// dropRetireesLocked forgets those that no longer matter.
+// measureRetireesLocked finds the plateaus of those that are new. It lets go of the lock now and then.
+func (p *part) measureRetireesLocked(sc *scratch) error {
+	for from := 0; from < len(p.retired.list) && p.summary.hasPlateaus(); from += batchSize {
+		worked, err := p.summary.measure(p.retired.list[from:min(from+batchSize, len(p.retired.list))], sc)
+		if err != nil || (worked && !p.makeWayLocked(sc)) {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropRetireesLocked forgets those that no longer matter, and lets those rest that can.
 func (p *part) dropRetireesLocked() {
 	rs := &p.retired
-	had := len(rs.list)
+	had, edge := len(rs.list), p.plateauEdge(p.summary.edge())
 	rs.list = slices.DeleteFunc(rs.list, func(r retiree) bool {
 		if r.group == returned {
 			return true
 		}
-		done := !r.matters(p.summary)
-		if done {
+		if !r.matters(p.summary) {
 			p.countLocked(r.group, -1)
+			return true
 		}
-		return done
+		return p.restLocked(&r, edge)
 	})
 	if len(rs.list) < had {
 		rs.list = tight.Shrink(rs.list)

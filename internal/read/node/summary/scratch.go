@@ -44,7 +44,7 @@ type scratch struct {
 	unsettled            []lane.Mask
 	progress             []store.Progress
 	lanes                []store.Lane
-	owners               []int32 // parallel to lanes: the indexes of their strips
+	owners               []int32 // parallel to lanes or series: the indexes of their strips, groups or retirees
 	series               []store.Series
 
 	// These are for one strip.

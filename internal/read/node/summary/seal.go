@@ -74,14 +74,24 @@ func (s *summary) lastSealable(now int64) int64 {
 	return s.lastStep(min(s.edge(), now))
 }
 
-// newSealerLocked moves the part's own watermark to the last step that has come, or is about to.
+// newSealerLocked moves the part's own watermark to the last step that has come, or is about to. The series that rest go with it.
 func (p *part) newSealerLocked(sc *scratch, m *memo.Memo, keep bool) *sealer {
 	s := p.summary
-	p.sealed = max(p.sealed, s.lastSealable(sc.now))
+	sealed := max(p.sealed, s.lastSealable(sc.now))
 	if p.stage == ready && p.eagerLocked(sc.now) {
-		p.sealed = max(p.sealed, s.lastStep(s.edge()+lead))
+		sealed = max(sealed, s.lastStep(s.edge()+lead))
 	}
-	return &sealer{folder: folder{part: p, sc: sc, sink: &paneSink{part: p}, leaf: s.leaf, memo: m, keep: keep}, limit: unlimited}
+	passed, times := s.steps(max(p.sealed+1, p.lo, s.start()), sealed), span{forever, s.edge()}
+	if passed.N > 0 {
+		times = span{passed.Start, max(times.to, sealed)}
+	}
+	p.wakeForLocked(times)
+	p.sealed = sealed
+	sl := &sealer{folder: folder{part: p, sc: sc, sink: &paneSink{part: p}, leaf: s.leaf, memo: m, keep: keep}, limit: unlimited}
+	for group := 0; group < len(p.resting.pools) && passed.N > 0; group++ {
+		sl.foldPool(int32(group), passed)
+	}
+	return sl
 }
 
 // sealAll lets go of the lock now and then. If the members change meanwhile, it may pass over some, which the next upkeep takes.

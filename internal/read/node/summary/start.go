@@ -116,6 +116,7 @@ type adoption struct {
 	from    int64 // the samples of retired series matter only from this time on
 	classes classGroups
 	live    []members.Arrival
+	gone    []retiree // of the batch in hand
 
 	strips, learned int // so many have been taken, and so many classes looked up
 }
@@ -156,16 +157,28 @@ func (a *adoption) takeSeries(series []store.Series) error {
 			return err
 		}
 	}
+	if _, err := a.summary.measure(a.gone, a.sc); err != nil {
+		return err
+	}
+	a.addRetired()
 	return nil
 }
 
-// takeRetired gives a series the part's watermark.
+// takeRetired gives a series the part's watermark. The caller must end with addRetired.
 func (a *adoption) takeRetired(s *store.Series) error {
 	newest, err := newestOf(a.store(), *s, a.from, a.sc)
 	if err == nil {
-		a.addRetireeLocked(retiree{series: *s, newest: newest, through: a.sealed, group: a.groupOf(s)})
+		a.gone = append(a.gone, retiree{series: *s, newest: newest, through: a.sealed, group: a.groupOf(s)})
 	}
 	return err
+}
+
+func (a *adoption) addRetired() {
+	edge := a.plateauEdge(a.summary.edge())
+	for _, r := range a.gone {
+		a.addRetireeLocked(r, edge)
+	}
+	a.gone = a.gone[:0]
 }
 
 func (a *adoption) groupOf(s *store.Series) int32 {
@@ -222,12 +235,14 @@ func (p *part) lookFurther(sc *scratch) error {
 			return err
 		}
 		for i, series := range sc.series {
-			if p.retired.find(series.ID) != nil || !selection.retiredAt(mark, series.ID) {
+			_, rests := find(p.resting.index, &p.resting, series.ID)
+			if rests || p.retired.find(series.ID) != nil || !selection.retiredAt(mark, series.ID) {
 				continue
 			}
 			if err := a.takeRetired(&sc.series[i]); err != nil {
 				return err
 			}
+			a.addRetired()
 		}
 	}
 }

@@ -40,8 +40,9 @@ type summary struct {
 	leaf   *leaf.Leaf
 	window plan.Window
 	// program leaves it to the summary to raise doubt, if that is not "", at each float.
-	program *kernel.Program
-	doubt   string
+	program   *kernel.Program
+	doubt     string
+	hasTotals bool // as the program says
 	// Summaries with one expression evaluate a series once for all, if they share.
 	expression unique.Handle[expression]
 	shares     bool
@@ -95,7 +96,7 @@ func newSummary(def *plan.Summary, program *kernel.Program) *summary {
 	return &summary{
 		id: def.ID, leaf: l, window: def.Window, program: program, doubt: doubt, name: labels.FromStrings(model.MetricNameLabel, l.Metric()),
 		expression: unique.Make(expression{l.Series, l.Reach}), shares: shares, needsLabels: !shares || partial.NeedsSeries(l),
-		affinity: plan.AffinityOf(l), keptBy: plan.KeptBy(l, def.Window),
+		affinity: plan.AffinityOf(l), keptBy: plan.KeptBy(l, def.Window), hasTotals: program.HasTotals(),
 	}
 }
 
