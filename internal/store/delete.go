@@ -449,6 +449,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 		sh.setOldest(slot, oldest)
 		sh.touch(slot)
 	}
+	sh.live.findEarliest()
 	sh.chooser.ForgetDeleted(d, r, newest)
 	sh.recount(time.Now())
 	sh.mu.Unlock()

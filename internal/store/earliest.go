@@ -2,7 +2,7 @@ package store
 
 import "math"
 
-// Earliest returns a time that no sample is before, or math.MaxInt64 if there is none. It visits every series in memory.
+// Earliest returns a time that no sample is before, or math.MaxInt64 if there is none.
 func (sh *Shard) Earliest() int64 {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
@@ -14,8 +14,8 @@ func (sh *Shard) earliestLocked() int64 {
 	for _, f := range sh.files {
 		earliest = min(earliest, f.MinT)
 	}
-	for slot := range sh.live.all {
-		earliest = min(earliest, sh.live.oldestAt(slot))
+	if len(sh.live.series) > 0 {
+		earliest = min(earliest, sh.live.earliest)
 	}
 	for _, retirees := range sh.limbo {
 		for _, r := range retirees {

@@ -134,9 +134,7 @@ func (r *seriesReader) readLabels() (whole bool) {
 	if r.form == withVariants {
 		r.savedLabels.Variant += uint32(r.Varint())
 	}
-	if r.labels, whole = r.restorer.Copy(r.savedLabels); whole {
-		r.encoded = r.pool.Append(r.encoded[:0], r.labels)
-	}
+	r.encoded, r.labels, whole = r.restorer.Copy(r.encoded[:0], r.savedLabels)
 	return whole
 }
 

@@ -256,6 +256,7 @@ func (st *state) cohortIn(p head.Place, s *life) uint32 {
 // setOldest changes the oldest time of a live series that has a place.
 func (st *state) setOldest(slot uint32, t int64) {
 	l := &st.live
+	l.earliest = min(l.earliest, t)
 	l.at(slot).mark(lacksOldest, t == math.MaxInt64)
 	if t == math.MaxInt64 || t == l.cohortAt(slot).oldest {
 		return

@@ -1,10 +1,6 @@
 package labelpool
 
-import (
-	"encoding/binary"
-
-	"harborline.example/tidemark/internal/wire"
-)
+import "encoding/binary"
 
 // A destination is a Pool or a Stored. Its methods return what a set or a Ref needs of an item.
 type destination interface {
@@ -21,24 +17,18 @@ type Copier struct {
 	samePairs bool  // both use one Dictionary
 
 	// These give the new offset by the old. The first sibling of a strip is a miss in each, so recent and lastBase spare most searches.
-	pairs           map[int]int
-	bases, variants map[uint32]uint32
+	pairs, bases, variants offsets
 	recent          [usualLabels]struct{ from, to int } // by position; from is 1 more than an offset
 	lastBase        struct{ from, to uint32 }           // likewise
 
 	set []byte
 }
 
-func newCopier(from Text, to destination) *Copier {
-	return &Copier{from: from, to: to, pairs: map[int]int{}, bases: map[uint32]uint32{}, variants: map[uint32]uint32{}}
-}
-
 // Renew replaces p with an empty Pool whose pairs are in d, and returns the means to bring over the sets that are still in use.
 func (p *Pool) Renew(d *Dictionary) *Copier {
 	old := *p
 	*p = New(d)
-	c := newCopier(old.Text, p)
-	c.pool = p
+	c := &Copier{from: old.Text, to: p, pool: p}
 	if old.Uses(d) {
 		c.samePairs = true
 		p.pairs = old.pairs
@@ -54,23 +44,21 @@ func (c *Copier) Copy(r Ref) Ref {
 		c.pool.Added++
 	}
 	if c.lastBase.from != r.Base+1 {
-		base, ok := c.bases[r.Base]
-		if !ok {
-			base = c.copyBase(r.Base)
-			c.bases[r.Base] = base
+		base, known := c.bases.cell(int(r.Base))
+		if !known {
+			*base = int(c.copyBase(r.Base))
 		}
 		c.lastBase.from = r.Base + 1
-		c.lastBase.to = base
+		c.lastBase.to = uint32(*base)
 	}
 	if r.Variant == 0 {
 		return Ref{Base: c.lastBase.to}
 	}
-	variant, ok := c.variants[r.Variant]
-	if !ok {
-		variant = c.copyVariant(r.Variant)
-		c.variants[r.Variant] = variant
+	variant, known := c.variants.cell(int(r.Variant))
+	if !known {
+		*variant = int(c.copyVariant(r.Variant))
 	}
-	return Ref{Base: c.lastBase.to, Variant: variant}
+	return Ref{Base: c.lastBase.to, Variant: uint32(*variant)}
 }
 
 func (c *Copier) copyBase(base uint32) uint32 {
@@ -105,14 +93,13 @@ func (c *Copier) copyPair(at, position int) int {
 	if recent.from == at+1 {
 		return recent.to
 	}
-	to, ok := c.pairs[at]
-	if !ok {
-		to = c.addPair(pair(c.from.pairs.from(at)))
-		c.pairs[at] = to
+	to, known := c.pairs.cell(at)
+	if !known {
+		*to = c.addPair(pair(c.from.pairs.from(at)))
 	}
 	recent.from = at + 1
-	recent.to = to
-	return to
+	recent.to = *to
+	return *to
 }
 
 func (c *Copier) addPair(item []byte) int {
@@ -131,7 +118,7 @@ func (c *Copier) addPair(item []byte) int {
 type Stored struct{ Pairs, Sets []byte }
 
 // Fill returns the means to add sets of a Text to s.
-func (s *Stored) Fill(from Text) *Copier { return newCopier(from, s) }
+func (s *Stored) Fill(from Text) *Copier { return &Copier{from: from, to: s} }
 
 func (s *Stored) addPair(item []byte) int {
 	s.Pairs = append(s.Pairs, item...)
@@ -145,77 +132,3 @@ func (s *Stored) addBase(set []byte) uint32 {
 
 func (s *Stored) addVariant(set []byte) uint32 { return 1 + s.addBase(set) }
 
-// Restorer is a Copier from a Stored, which may be damaged.
-type Restorer struct {
-	copier *Copier
-	stored Stored
-	// checked has, for each variant that is whole, the fewest labels that its base must have.
-	checked map[uint32]int
-	base    uint32 // 1 more than the last that was found whole
-	labels  int    // of that base
-}
-
-// Restore returns the means to add sets of s to p, which keeps none of s' memory.
-func (p *Pool) Restore(s Stored) *Restorer {
-	text := Text{Sets: s.Sets}
-	for at := 0; at < len(s.Pairs); at += chunkBytes {
-		text.pairs = append(text.pairs, s.Pairs[at:])
-	}
-	c := newCopier(text, p)
-	c.pool = p
-	return &Restorer{copier: c, stored: s, checked: map[uint32]int{}}
-}
-
-// Copy is Copier.Copy. It returns false if the set is not whole.
-func (r *Restorer) Copy(ref Ref) (Ref, bool) {
-	if int(ref.Base) >= len(r.stored.Sets) || int(ref.Variant) > len(r.stored.Sets) {
-		return Ref{}, false
-	}
-	if r.base != ref.Base+1 && !r.checkBase(ref.Base) {
-		return Ref{}, false
-	}
-	if ref.Variant != 0 && !r.checkVariant(ref.Variant) {
-		return Ref{}, false
-	}
-	return r.copier.Copy(ref), true
-}
-
-func (r *Restorer) checkBase(base uint32) bool {
-	in := wire.NewReader(r.stored.Sets[base:])
-	labels := in.Count()
-	for range labels {
-		if !r.hasPair(in.Uvarint()) {
-			return false
-		}
-	}
-	r.base = base + 1
-	r.labels = labels
-	return in.Err() == nil
-}
-
-// checkVariant checks a variant of the last base.
-func (r *Restorer) checkVariant(variant uint32) bool {
-	if labels, ok := r.checked[variant]; ok {
-		return labels <= r.labels
-	}
-	in, labels := wire.NewReader(r.stored.Sets[variant-1:]), 0
-	for range in.Count() {
-		position := in.Uvarint()
-		if position >= uint64(r.labels) || !r.hasPair(in.Uvarint()) {
-			return false
-		}
-		labels = max(labels, int(position)+1)
-	}
-	r.checked[variant] = labels
-	return in.Err() == nil
-}
-
-func (r *Restorer) hasPair(at uint64) bool {
-	const maxLength = 1<<24 - 1 // that labels.Labels can hold
-	if at >= uint64(len(r.stored.Pairs)) {
-		return false
-	}
-	in := wire.NewReader(r.stored.Pairs[at:])
-	name, value := in.Bytes(), in.Bytes()
-	return in.Err() == nil && max(len(name), len(value)) <= maxLength
-}

@@ -82,13 +82,12 @@ func (p *Pool) AddLike(encoded []byte, base uint32) (Ref, bool) {
 	for position := range n {
 		var at int
 		at, offsets = uvarint(offsets)
-		name, _, rest := split(encoded)
-		own := encoded[:len(encoded)-len(rest)]
-		encoded = rest
+		own := pair(encoded)
+		encoded = encoded[len(own):]
 		if bytes.HasPrefix(p.pairs.from(at), own) {
 			continue
 		}
-		if p.name(at) != borrow(name) {
+		if name, _, _ := split(own); p.name(at) != borrow(name) {
 			return Ref{}, false
 		}
 		changes = append(changes, change{position, own})

@@ -58,8 +58,9 @@ func TestEverySetComesBack(t *testing.T) {
 	sameDictionary, otherDictionary := p, p
 	toSame, toOther := sameDictionary.Renew(p.dictionary), otherDictionary.Renew(NewDictionary())
 	for ref, lset := range want {
-		back, whole := restorer.Copy(saved[ref])
+		encoded, back, whole := restorer.Copy(nil, saved[ref])
 		require.True(t, whole)
+		require.Equal(t, wire.AppendLabels(nil, lset), encoded)
 		copies := map[*Text]Ref{&original: ref, &restored.Text: back, &sameDictionary.Text: toSame.Copy(ref), &otherDictionary.Text: toOther.Copy(ref)}
 		name := text()
 		for in, ref := range copies {
@@ -154,9 +155,10 @@ func FuzzRestore(f *testing.F) {
 	f.Add(stored.Pairs, stored.Sets, ref.Base, ref.Variant)
 	f.Add(stored.Pairs, stored.Sets, ref.Variant-1, ref.Variant)
 	f.Add(stored.Pairs[:5], stored.Sets, ref.Base, ref.Variant)
-	f.Fuzz(func(_ *testing.T, pairs, sets []byte, base, variant uint32) {
+	f.Fuzz(func(t *testing.T, pairs, sets []byte, base, variant uint32) {
 		var p Pool
-		if ref, whole := p.Restore(Stored{pairs, sets}).Copy(Ref{base, variant}); whole {
+		if encoded, ref, whole := p.Restore(Stored{pairs, sets}).Copy(nil, Ref{base, variant}); whole {
+			require.Equal(t, encoded, p.Append(nil, ref))
 			p.Labels(ref)
 		}
 	})

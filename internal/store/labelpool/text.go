@@ -43,6 +43,9 @@ func split(p []byte) (name, value, rest []byte) {
 
 // pair returns the bytes of the pair that p begins with.
 func pair(p []byte) []byte {
+	if name := int(p[0]); name < 0x80 && p[1+name] < 0x80 { // nearly all
+		return p[:2+name+int(p[1+name])]
+	}
 	_, _, rest := split(p)
 	return p[:len(p)-len(rest)]
 }

@@ -1,0 +1,49 @@
+package labelpool
+
+import "math/bits"
+
+// offsets gives a number by an offset. It is a map, and takes a third of the built-in one's time, which was a fifth of a restart.
+// The zero value is empty.
+type offsets struct {
+	cells []offsetCell // open addressing; at most half full
+	taken int
+}
+
+type offsetCell struct {
+	key   int // 1 more than an offset, or 0
+	value int
+}
+
+// cell returns the value of an offset, and whether it had one. The caller must set a new one before the next call.
+func (m *offsets) cell(at int) (value *int, known bool) {
+	if 2*m.taken >= len(m.cells) {
+		m.grow()
+	}
+	c := m.probe(at + 1)
+	if c.key != 0 {
+		return &c.value, true
+	}
+	c.key = at + 1
+	m.taken++
+	return &c.value, false
+}
+
+func (m *offsets) probe(key int) *offsetCell {
+	const golden = 0x9e3779b97f4a7c15
+	shift := bits.LeadingZeros64(uint64(len(m.cells) - 1))
+	for i := uint64(key) * golden >> shift; ; i++ {
+		if c := &m.cells[i&uint64(len(m.cells)-1)]; c.key == 0 || c.key == key {
+			return c
+		}
+	}
+}
+
+func (m *offsets) grow() {
+	old := m.cells
+	m.cells = make([]offsetCell, max(4*len(old), 64))
+	for _, c := range old {
+		if c.key != 0 {
+			*m.probe(c.key) = c
+		}
+	}
+}
