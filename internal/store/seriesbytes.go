@@ -42,12 +42,11 @@ func (sh *Shard) seriesBytes() int64 {
 	return bytes + sh.writers.Bytes()
 }
 
-// retiredBytes is about what the series in limbo take, if their labels are as long as the live ones'. The caller holds mu.
+// retiredBytes is about what the series in limbo take. The caller holds mu.
 func (sh *Shard) retiredBytes() int64 {
 	var retirees int64
 	for _, peers := range sh.limbo {
 		retirees += int64(len(peers))
 	}
-	labelBytes := WeightBytes * (sh.live.weight + 1) / int64(len(sh.live.series)+1)
-	return retirees * (int64(unsafe.Sizeof(retiree{})) + MapBytes[[2]uint64, *retiree]() + labelBytes)
+	return retirees * (int64(unsafe.Sizeof(retiree{})) + MapBytes[[2]uint64, *retiree]())
 }

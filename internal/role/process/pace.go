@@ -22,9 +22,10 @@ const (
 	// with room of sqrt(coreBytes * seconds of a collection * rate). journal/collector.md has the figures.
 	coreBytes = 8e9
 
-	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom more than the live heap.
+	// Room is at least minRoom or one part in leastShare of the live heap, and at most maxRoom more than the live heap.
 	// A heap smaller than minRoom is sure only of its own size.
 	minCapacity, maxCapacity = 20 << 20, 96 << 20
+	leastShare               = 25
 
 	// The runtime's own goal is goalRooms away. GOGC is a share of a live heap that may have grown by the next collection, so a
 	// tiny one must not make it over maxPercent.
@@ -91,7 +92,7 @@ func (p *pacer) tick(now reading) (percent int, wait time.Duration) {
 	if now.live == 0 {
 		return 100, paceEvery
 	}
-	capacity := min(max(math.Sqrt(coreBytes*p.cost*p.rate), min(now.live, minCapacity), now.live/10), now.live+maxCapacity)
+	capacity := min(max(math.Sqrt(coreBytes*p.cost*p.rate), min(now.live, minCapacity), now.live/leastShare), now.live+maxCapacity)
 	if left := capacity - (now.allocated - p.collected.allocated); left > 0 {
 		wait = max(time.Duration(min(left/(p.recent+1), paceEvery.Seconds())*float64(time.Second)), paceSoonest)
 	}

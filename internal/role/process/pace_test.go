@@ -44,7 +44,7 @@ func TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting(t *testing.T) {
 		{"large and steady", 2000, 40, 600 * time.Millisecond, 428},
 		{"the same with few pointers", 2000, 40, 150 * time.Millisecond, 214},
 		{"large and busy", 1000, 2000, 300 * time.Millisecond, 1096},
-		{"large and quiet again", 1000, 1, 300 * time.Millisecond, 100},
+		{"large and quiet again", 1000, 1, 100 * time.Millisecond, 40},
 		{"medium and steady", 200, 4, 60 * time.Millisecond, 43},
 		{"medium and busy", 256, 2000, 60 * time.Millisecond, 352},
 		{"small and busy", 10, 200, 10 * time.Millisecond, 106},

@@ -23,24 +23,32 @@ const (
 // rowFor returns the row for the next sample of a lane, which it adds if there is none. It returns false if the lane's times
 // are too unlike the others'.
 func (t *Table) rowFor(i int, time int64) (row int, ok bool) {
-	row = int(t.track(i).to)
-	if row == t.Len() {
+	next := int(t.track(i).to)
+	if next == t.Len() {
 		t.addRow(time)
-		return row, true
+		return next, true
 	}
-	if t.Time(row) == time {
-		return row, true
+	if t.Time(next) == time {
+		return next, true
 	}
 	row = t.After(time - 1)
+	if next == 0 && row > maxNoted {
+		return 0, false
+	}
 	if row < t.Len() && t.Time(row) == time {
 		return row, true
 	}
-	if t.strain > maxStrain || t.Len()-row > maxRowShift {
+	if t.strain > maxStrain || t.Len()-row > maxRowShift || !t.mayShift(row) {
 		return 0, false
 	}
 	t.strain += leapCost
 	t.insertRow(row, time)
 	return row, true
+}
+
+// mayShift reports whether every track could still name its first row, if a new one were put before some row.
+func (t *Table) mayShift(row int) bool {
+	return row > maxNoted || !slices.ContainsFunc(t.tracks(), func(tr track) bool { return tr.from == maxNoted })
 }
 
 // addRow is appendRow for a lane that has the last row.
@@ -55,7 +63,7 @@ func (t *Table) addRow(time int64) {
 func (t *Table) extend(time int64) bool {
 	at := t.rowAt(t.Len())
 	x := time - t.origin - int64(t.step)*int64(t.rows)
-	if t.rows < 2 || at+int(t.stride)+padding > len(t.data) || cut(x, t.time.width) != x {
+	if t.rows < 2 || at+int(t.stride)+padding > len(t.data) || cut(x, t.time.width()) != x {
 		return false
 	}
 	binary.LittleEndian.PutUint64(t.data[at:], uint64(x)&t.time.bits())
@@ -94,8 +102,8 @@ func intervalOf(gap uint64) uint32 {
 
 func (t *Table) setTime(row int, time int64) {
 	x := time - t.origin - int64(t.step)*int64(row)
-	if cut(x, t.time.width) != x {
-		narrow := t.time.width
+	if cut(x, t.time.width()) != x {
+		narrow := t.time.width()
 		t.widen(&t.time, widthOf(x))
 		for r := range t.Len() {
 			t.setCell(r, t.time, cut(t.cell(r, t.time), narrow))
@@ -130,7 +138,7 @@ func (t *Table) insertRow(row int, time int64) {
 			continue
 		}
 		tr.to++
-		if tr.fell > 0 && int(tr.fell) >= row {
+		if tr.fell > 0 && tr.fell < maxNoted && int(tr.fell) >= row {
 			tr.fell++
 		}
 		if int(tr.from) >= row {
@@ -157,7 +165,7 @@ func (t *Table) put(i, row int, v, previous float64) {
 		t.mark(row, &t.stales, i)
 		return
 	}
-	x, exact := tr.kind.toNumber(v)
+	x, exact := tr.kind().toNumber(v)
 	switch rises := tr.fell == 0 && v >= previous; {
 	case exact && uint64(x-tr.base) <= tr.bits():
 	case exact && rises && x > tr.base: // Its other cells stay as they are.
@@ -166,7 +174,7 @@ func (t *Table) put(i, row int, v, previous float64) {
 	default:
 		t.refit(i, row, v)
 		tr = t.track(i)
-		x, _ = tr.kind.toNumber(v)
+		x, _ = tr.kind().toNumber(v)
 	}
 	t.setCell(row, tr.column, x-tr.base)
 	tr.advance(uint32(row), v, previous)
@@ -185,11 +193,11 @@ func widthForRise(rise uint64, rows int) uint8 {
 
 // begin prepares a track for its first sample.
 func (tr *track) begin(row int, v float64) {
-	tr.from = uint32(row)
+	tr.from = uint8(row)
 	tr.to = uint32(row)
 	for exact := value.IsStaleNaN(v); !exact; {
-		if tr.base, exact = tr.kind.toNumber(v); !exact {
-			tr.kind++
+		if tr.base, exact = tr.kind().toNumber(v); !exact {
+			tr.setKind(tr.kind() + 1)
 		}
 	}
 }
@@ -201,7 +209,7 @@ func (tr *track) holds(x int64) bool {
 
 // advance notes a value that has been stored.
 func (tr *track) advance(row uint32, v, previous float64) {
-	fell := row
+	fell := uint8(min(row, maxNoted))
 	if v >= previous {
 		fell = tr.fell
 	}
@@ -219,20 +227,20 @@ func (t *Table) refit(i, row int, v float64) {
 	t.Column(values, i, from, row)
 	values[row-from] = v
 
-	k := tr.kind
+	k := tr.kind()
 	least, most, ok := k.bounds(values)
 	for !ok {
 		k++
 		least, most, ok = k.bounds(values)
 	}
 	spread := uint64(most - least)
-	width := max(tr.width, uint8(min(bits.Len64(spread)/8+1, 8)))
+	width := max(tr.width(), uint8(min(bits.Len64(spread)/8+1, 8)))
 	newest, _ := k.toNumber(v)
 	base := least
 	if tr.fell > 0 || newest < most { // It may fall further.
 		base -= int64((lowBytes[width] - spread) / 2)
 	}
-	tr.kind = k
+	tr.setKind(k)
 	tr.base = base
 	t.widen(&tr.column, width)
 	c := t.track(i).column

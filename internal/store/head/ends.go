@@ -53,7 +53,7 @@ func (t *Table) ends(e *Ends, w *Window, lanes lane.Mask, rowsBefore int) (tried
 			continue
 		}
 		tried |= bit
-		if int(tr.from) <= reaches && int(tr.fell) <= fellBy {
+		if int(tr.from) <= reaches && tr.lastFall() <= fellBy {
 			e.Lanes |= bit
 		}
 	}
@@ -81,9 +81,9 @@ func (t *Table) readEnds(e *Ends, first, last int) {
 			continue
 		}
 		tr := &tracks[k]
-		e.Last[i] = tr.kind.toFloat(tr.base + t.cellAt(lastAt+int(tr.offset), tr.width))
+		e.Last[i] = tr.kind().toFloat(tr.base + t.cellAt(lastAt+int(tr.offset), tr.width()))
 		if first < last {
-			e.First[i] = tr.kind.toFloat(tr.base + t.cellAt(firstAt+int(tr.offset), tr.width))
+			e.First[i] = tr.kind().toFloat(tr.base + t.cellAt(firstAt+int(tr.offset), tr.width()))
 		}
 	}
 	for i := range (t.Stale(last, last+1) & e.Lanes).All() {

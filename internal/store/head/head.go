@@ -157,7 +157,7 @@ func (t *Table) endLines(lines *[EndLines]uintptr) int {
 	row := data + uintptr(t.rowAt(t.Len()))
 	*lines = [...]uintptr{
 		row, row + uintptr(t.stride) + 7,
-		data, data + cacheLine, data + 2*cacheLine, data + 3*cacheLine, data + 4*cacheLine, data + 5*cacheLine, data + 6*cacheLine,
+		data, data + cacheLine, data + 2*cacheLine, data + 3*cacheLine, data + 4*cacheLine,
 	}
 	return 2 + int((data%cacheLine+uintptr(t.start)+cacheLine-1)/cacheLine)
 }
@@ -175,7 +175,7 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 	}
 	// Most samples fit their column, and are of the last row or the one after.
 	tr := t.track(i)
-	x, exact := tr.kind.toNumber(v)
+	x, exact := tr.kind().toNumber(v)
 	if tr.holds(x) && exact && tr.to > 0 {
 		if tr.to == t.rows && t.extend(time) {
 			binary.LittleEndian.PutUint64(t.data[t.rowAt(int(tr.to))+int(tr.offset):], uint64(x-tr.base))

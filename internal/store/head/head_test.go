@@ -278,6 +278,31 @@ func FuzzSiblings(f *testing.F) {
 	})
 }
 
+func TestATrackIsAQuarterOfACacheLine(t *testing.T) { require.Equal(t, 16, trackSize) }
+
+func TestLanesBeginAndFallOnEitherSideOfTheLastRowThatATrackCanName(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 10))
+	for begins := maxNoted - 3; begins <= maxNoted+3; begins++ {
+		s := newSiblings(4)
+		for row := range maxNoted + 10 {
+			at := int64(row) * 15_000
+			s.add(0, at, float64(row%begins))
+			if row >= begins {
+				s.add(1, at, float64(row))
+			}
+			if row < maxNoted-10 {
+				s.add(2, at, float64(row))
+			}
+		}
+		for row := maxNoted - 10; row < maxNoted-7; row++ { // These go between the others' rows, and move the later ones.
+			s.add(2, int64(row)*15_000+1, float64(row))
+			for range 20 {
+				s.check(t, r)
+			}
+		}
+	}
+}
+
 func TestLanesOfOneScrapeShareATableHoweverTheyArrive(t *testing.T) {
 	const scrapes = 200
 	r := rand.New(rand.NewPCG(1, 9))

@@ -73,12 +73,12 @@ func (t *Table) pickQuads(dst []lane.Row, rows []int32, base int32, lanes lane.M
 func (q *quad) take(k int, tr *track) bool {
 	const maxBase, maxWidth = 1 << 50, 6
 	q.add[k] = uint64(tr.base)
-	if tr.kind == kindBits {
+	if tr.kind() == kindBits {
 		q.raw[k] = -1
-	} else if -maxBase < tr.base && tr.base < maxBase && tr.width <= maxWidth {
+	} else if -maxBase < tr.base && tr.base < maxBase && tr.width() <= maxWidth {
 		q.add[k] += math.Float64bits(wholeBias)
-		q.divide[k] = scales[tr.kind&7]
-		q.decimal = q.decimal || tr.kind > 0
+		q.divide[k] = scales[tr.kind()&7]
+		q.decimal = q.decimal || tr.kind() > 0
 	} else {
 		return false
 	}

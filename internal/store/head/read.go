@@ -15,7 +15,7 @@ func (t *Table) Newest() int64 { return t.newest }
 
 // Time returns the time of a row.
 func (t *Table) Time(row int) int64 {
-	return t.origin + int64(t.step)*int64(row) + cut(t.cell(row, t.time), t.time.width)
+	return t.origin + int64(t.step)*int64(row) + cut(t.cell(row, t.time), t.time.width())
 }
 
 // AppendTimes appends the times of the rows [from, to).
@@ -24,7 +24,7 @@ func (t *Table) AppendTimes(dst []int64, from, to int) []int64 {
 	dst = slices.Grow(dst, to-from)[:n+to-from]
 	onLine := t.origin + int64(t.step)*int64(from)
 	at := t.rowAt(from) + int(t.time.offset)
-	data, width, step, stride := t.data, t.time.width, int64(t.step), int(t.stride)
+	data, width, step, stride := t.data, t.time.width(), int64(t.step), int(t.stride)
 	for k := n; k < len(dst); k++ {
 		dst[k] = onLine + cut(int64(binary.LittleEndian.Uint64(data[at:at+8])), width)
 		onLine += step
@@ -94,7 +94,7 @@ func (t *Table) Holes(from, to int) lane.Mask { return t.marked(t.holes, from, t
 func (t *Table) Stale(from, to int) lane.Mask { return t.marked(t.stales, from, to) }
 
 func (t *Table) marked(c column, from, to int) (lanes lane.Mask) {
-	if c.width == 0 {
+	if c.width() == 0 {
 		return 0
 	}
 	for row := from; row < to; row++ {
@@ -112,7 +112,7 @@ func (t *Table) Whole(from, to int) lane.Mask {
 func (t *Table) Falls(row int) (lanes lane.Mask) {
 	rest := t.lanes
 	for _, tr := range t.tracks() {
-		if int(tr.fell) > row {
+		if tr.lastFall() > row {
 			lanes |= rest & -rest
 		}
 		rest &= rest - 1
@@ -124,14 +124,14 @@ func (t *Table) Falls(row int) (lanes lane.Mask) {
 func (t *Table) Row(dst *lane.Row, row int, lanes lane.Mask) {
 	at := t.rowAt(row)
 	blank := lanes &^ t.lanes
-	if t.holes.width|t.stales.width != 0 {
+	if t.holes.width()|t.stales.width() != 0 {
 		blank |= lanes & (t.mask(row, t.holes) | t.mask(row, t.stales))
 	}
 	for rest := lanes &^ blank; rest != 0; rest &= rest - 1 {
 		i := rest.First()
 		tr := t.track(i)
-		if uint32(row)-tr.from < tr.to-tr.from {
-			dst[i] = tr.kind.toFloat(tr.base + t.cellAt(at+int(tr.offset), tr.width))
+		if from := uint32(tr.from); uint32(row)-from < tr.to-from {
+			dst[i] = tr.kind().toFloat(tr.base + t.cellAt(at+int(tr.offset), tr.width()))
 		} else {
 			blank |= rest & -rest
 		}
@@ -153,7 +153,7 @@ func (t *Table) Column(dst []float64, i, from, to int) {
 		return
 	}
 	t.decodeCells(dst[first-from:end-from], *t.track(i), first)
-	if t.holes.width|t.stales.width == 0 {
+	if t.holes.width()|t.stales.width() == 0 {
 		return
 	}
 	for row := first; row < end; row++ {
@@ -173,15 +173,15 @@ func fill(dst []float64, v float64) {
 func (t *Table) decodeCells(dst []float64, tr track, row int) {
 	at, stride := t.rowAt(row)+int(tr.offset), int(t.stride)
 	switch {
-	case tr.width == 0:
-		fill(dst, tr.kind.toFloat(tr.base))
-	case tr.kind == 0:
+	case tr.width() == 0:
+		fill(dst, tr.kind().toFloat(tr.base))
+	case tr.kind() == 0:
 		for k := range dst {
-			dst[k] = float64(tr.base + t.cellAt(at+k*stride, tr.width))
+			dst[k] = float64(tr.base + t.cellAt(at+k*stride, tr.width()))
 		}
 	default:
 		for k := range dst {
-			dst[k] = tr.kind.toFloat(tr.base + t.cellAt(at+k*stride, tr.width))
+			dst[k] = tr.kind().toFloat(tr.base + t.cellAt(at+k*stride, tr.width()))
 		}
 	}
 }
@@ -240,12 +240,12 @@ func (t *Table) Copy(dst *Table, from, to int) {
 	if from < to {
 		dst.newest = t.Time(to - 1)
 	}
-	clip := func(row uint32) uint32 { return uint32(min(max(int(row), from), to) - from) }
+	clip := func(row int) int { return min(max(row, from), to) - from }
 	tracks := dst.tracks()
 	for k := range tracks {
 		tr := &tracks[k]
-		tr.from = clip(tr.from)
-		tr.to = clip(tr.to)
-		tr.fell = clip(tr.fell)
+		tr.fell = uint8(min(clip(tr.lastFall()), maxNoted))
+		tr.from = uint8(clip(int(tr.from)))
+		tr.to = uint32(clip(int(tr.to)))
 	}
 }

@@ -34,7 +34,7 @@ func (t *Table) fillLane(i int, times []int64, values []float64, previous float6
 	mask := tr.bits()
 	for ; n < len(times); n++ {
 		v, row := values[n], int(tr.to)
-		x, exact := tr.kind.toNumber(v)
+		x, exact := tr.kind().toNumber(v)
 		if !exact || !tr.holds(x) {
 			break
 		}

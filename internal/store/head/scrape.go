@@ -69,7 +69,7 @@ func fillNewRow(cells []byte, row uint32, tracks []track, lanes uint32, s *Scrap
 			continue
 		}
 		v := s.values[i]
-		x, exact := tr.kind.toNumber(v)
+		x, exact := tr.kind().toNumber(v)
 		if !exact || !tr.holds(x) {
 			continue
 		}

@@ -87,7 +87,7 @@ func (a *Arena) gather(from, to int) slab {
 	for i := range tables {
 		t, s := &tables[i], &a.all[from+i]
 		if lanes := t.lanes | s.live; lanes != 0 {
-			size := ampleSize(lanes.Len()*trackSize, t.Len(), int(max(t.stride, s.stride)))
+			size := t.ampleSize(lanes.Len()*trackSize, t.Len(), int(max(t.stride, s.stride)))
 			sizes[i] = (size + 7) &^ 7 // which aligns the next one's tracks
 		}
 	}
@@ -127,8 +127,12 @@ func pieceFor(sizes []int) int {
 	return total
 }
 
-// ampleSize returns the bytes for some rows and those of the next minute or so.
-func ampleSize(start, rows, stride int) int {
-	const leastRows, share = 12, 10
-	return start + (rows+max(leastRows, rows/share))*stride + padding
+// ampleSize returns the bytes for some rows and those of the next minutes. At a scrape every 30 s a generation has only 20 rows.
+func (t *Table) ampleSize(start, rows, stride int) int {
+	const ahead, fewRows, manyRows, share = 150_000, 4, 12, 10
+	spare := fewRows
+	if t.step > 0 {
+		spare = min(max(ahead/int(t.step), fewRows), manyRows)
+	}
+	return start + (rows+max(spare, rows/share))*stride + padding
 }

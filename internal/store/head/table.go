@@ -2,6 +2,7 @@ package head
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -36,10 +37,15 @@ type Table struct {
 }
 
 // column is the same bytes of every row.
-type column struct{ offset, width uint8 }
+type column struct {
+	offset uint8
+	shape  uint8 // the width in the low half. The high half has a track's kind
+}
+
+func (c column) width() uint8 { return c.shape & 15 }
 
 // bits returns the mask of a cell in the eight bytes from its start.
-func (c column) bits() uint64 { return lowBytes[c.width&15] }
+func (c column) bits() uint64 { return lowBytes[c.width()] }
 
 // lowBytes is a constant: the mask of so many bytes.
 var lowBytes = func() (masks [16]uint64) {
@@ -51,11 +57,25 @@ var lowBytes = func() (masks [16]uint64) {
 
 // track describes one lane of a table. The lane has the rows [from, to), but for holes. It always has the first and the last.
 type track struct {
-	base     int64
-	from, to uint32
-	fell     uint32 // the last row whose value may be below the one before, or NaN; 0 if none
+	base int64
+	to   uint32
 	column
-	kind kind
+	from uint8 // A lane that would begin after row maxNoted goes to another table.
+	fell uint8 // see lastFall; maxNoted stands for any later row too
+}
+
+// maxNoted is the last row that a track's small fields can name. A table seldom has more between two checkpoints.
+const maxNoted = math.MaxUint8
+
+func (tr *track) kind() kind     { return kind(tr.shape >> 4) }
+func (tr *track) setKind(k kind) { tr.shape = uint8(k)<<4 | tr.width() }
+
+// lastFall returns a row after which no value is below the one before, or NaN. It is 0 if none is.
+func (tr *track) lastFall() int {
+	if tr.fell == maxNoted {
+		return int(tr.to)
+	}
+	return int(tr.fell)
 }
 
 const (
@@ -78,7 +98,7 @@ func (t *Table) tracks() []track {
 // rowAt returns the place of a row in data.
 func (t *Table) rowAt(row int) int { return int(t.start) + row*int(t.stride) }
 
-func (t *Table) cell(row int, c column) int64 { return t.cellAt(t.rowAt(row)+int(c.offset), c.width) }
+func (t *Table) cell(row int, c column) int64 { return t.cellAt(t.rowAt(row)+int(c.offset), c.width()) }
 
 // cellAt reads an unsigned number. Only those of the times have a sign, which cut restores.
 func (t *Table) cellAt(at int, width uint8) int64 {
@@ -105,7 +125,7 @@ func (t *Table) reserve(start, rows, stride int) {
 	if start+rows*stride+padding <= len(t.data) {
 		return
 	}
-	larger := slices.Grow([]byte(nil), ampleSize(start, rows, stride))
+	larger := slices.Grow([]byte(nil), t.ampleSize(start, rows, stride))
 	larger = larger[:cap(larger)]
 	copy(larger, t.data)
 	t.data = larger
@@ -127,24 +147,24 @@ func (t *Table) addTracks(lanes lane.Mask) {
 
 // widen makes a column at least so wide, with zeros for its new bytes. Tracks may move, and c with them.
 func (t *Table) widen(c *column, width uint8) {
-	if width <= c.width {
+	if width <= c.width() {
 		return
 	}
-	gap, extra := c.offset+c.width, width-c.width
-	c.width = width
+	gap, extra := c.offset+c.width(), width-c.width()
+	c.shape += extra
 	t.lineUp()
 	t.spread(int(gap), int(extra))
 }
 
 // lineUp derives the columns' offsets from their widths.
 func (t *Table) lineUp() {
-	t.holes.offset = t.time.width
-	t.stales.offset = t.holes.offset + t.holes.width
-	offset := t.stales.offset + t.stales.width
+	t.holes.offset = t.time.width()
+	t.stales.offset = t.holes.offset + t.holes.width()
+	offset := t.stales.offset + t.stales.width()
 	tracks := t.tracks()
 	for k := range tracks {
 		tracks[k].offset = offset
-		offset += tracks[k].width
+		offset += tracks[k].width()
 	}
 }
 

@@ -18,8 +18,8 @@ type Copier struct {
 
 	// These give the new offset by the old. The first sibling of a strip is a miss in each, so recent and lastBase spare most searches.
 	pairs, bases, variants offsets
-	recent          [usualLabels]struct{ from, to int } // by position; from is 1 more than an offset
-	lastBase        struct{ from, to uint32 }           // likewise
+	recent                 [usualLabels]struct{ from, to int } // by position; from is 1 more than an offset
+	lastBase               struct{ from, to uint32 }           // likewise
 
 	set []byte
 }
@@ -131,4 +131,3 @@ func (s *Stored) addBase(set []byte) uint32 {
 }
 
 func (s *Stored) addVariant(set []byte) uint32 { return 1 + s.addBase(set) }
-

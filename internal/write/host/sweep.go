@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/batch"
@@ -16,6 +17,10 @@ const (
 	maxSweepEvery = store.MaxSweepEvery
 	// A floor that is so far ahead of a shard's does not wait for the next sweep. Someone has lowered the retention.
 	floorLeap = 6 * maxSweepEvery
+
+	// A shard that has grown by one series in grownShare, and by leastGrowth, may be in a rollout. Retiring any series takes a pass
+	// over all, so it waits for one in culledShare.
+	grownShare, leastGrowth, culledShare = 16, 1000, 32
 )
 
 // sweeper says when one shard's upkeep entries are due. Series, their owners and descriptions age by sweeps, so two must
@@ -33,6 +38,7 @@ type sweeper struct {
 
 	searchedAt time.Duration
 	ended      []batch.Ending // what that search found
+	sizes      [3]int64       // the shard's live series at its last sweeps, the oldest first
 }
 
 // watch must be called often, whether or not the node leads. phase spreads the shards over the period.
@@ -50,8 +56,20 @@ func (s *sweeper) watch(sweeps uint64, now, every time.Duration, phase float64) 
 	s.sweeps = sweeps
 }
 
-// due returns the entry that the shard's primary should log now, or nil. Series that have ended are looked for every
-// cullEvery, unless that is 0, and retire when found twice.
+// noteSize comes before each watch.
+func (s *sweeper) noteSize(sh *store.Shard) {
+	if s.watching && sh.Sweeps() == s.sweeps {
+		return
+	}
+	series := sh.Usage().Series
+	if s.watching {
+		s.sizes = [...]int64{s.sizes[1], s.sizes[2], series}
+	} else {
+		s.sizes = [...]int64{series, series, series}
+	}
+}
+
+// due returns the entry that the shard's primary should log now, or nil. cullEvery is as in search.
 func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.Duration, phase float64) *batch.Upkeep {
 	u, moves := batch.Upkeep{Floor: floor}, now-s.flooredAt >= every
 	if s.flooredAt == 0 {
@@ -62,12 +80,7 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.D
 	if now-s.sweptAt >= every && (moves || now-s.loggedAt >= minSweepEvery) {
 		u.Sweep = s.sweeps + 1
 	}
-	if cullEvery == 0 {
-		s.ended = nil
-	} else if now-s.searchedAt >= cullEvery {
-		s.searchedAt = now
-		u.Ended, s.ended = sh.Ended(time.Now(), s.ended)
-	}
+	u.Ended = s.search(sh, cullEvery, now)
 	if !moves && u.Sweep == 0 && len(u.Ended) == 0 {
 		if sh.HasLegacyPairs() {
 			return &batch.Upkeep{Floor: math.MinInt64}
@@ -76,6 +89,30 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.D
 	}
 	s.loggedAt = now
 	return &u
+}
+
+// search returns the series that should retire ahead of their time, which are those that two searches in a row find. A node that
+// is short of room searches every cullEvery. On any other that is 0, and series with stale markers only give way to new ones, as
+// in a rollout. Those of targets that are down stay, since their return would cost more than they do.
+func (s *sweeper) search(sh *store.Shard, cullEvery, now time.Duration) (confirmed []batch.Ending) {
+	if now-s.searchedAt < cmp.Or(cullEvery, store.EndedEvery) {
+		return nil
+	}
+	s.searchedAt = now
+	if cullEvery > 0 {
+		confirmed, s.ended = sh.Ended(time.Now(), s.ended)
+		return confirmed
+	}
+	series := sh.Usage().Series
+	if series-slices.Min(s.sizes[:]) < max(series/grownShare, leastGrowth) {
+		s.ended = nil
+		return nil
+	}
+	confirmed, s.ended = sh.Marked(time.Now(), s.ended)
+	if int64(len(confirmed)) < series/culledShare {
+		return nil
+	}
+	return confirmed
 }
 
 // hurry makes the floor due, unless an entry was only just offered.
@@ -94,6 +131,7 @@ func (h *Host) sweep() {
 	every := sweepEvery(m)
 	for _, s := range h.slots.all() {
 		if sh := s.held.Load(); sh != nil {
+			s.sweeper.noteSize(sh)
 			s.sweeper.watch(sh.Sweeps(), h.now(), every, s.phase())
 		}
 	}

@@ -1,13 +1,18 @@
 package host
 
 import (
+	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -51,6 +56,51 @@ func TestSeriesRetireOnTimeWhoeverLeads(t *testing.T) {
 				}
 			}
 			require.Greater(t, retired, 10)
+		})
+	}
+}
+
+func TestSeriesWithStaleMarkersGiveWayOnlyToNewOnes(t *testing.T) {
+	const pods, interval = 6000, 30 * time.Second
+	for name, isRollout := range map[string]bool{"a rollout": true, "an outage": false} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				sh, began := storetest.New(t), time.Now()
+				var s sweeper
+				scrape := func(from, to int, v float64) {
+					sh.Write(func(b *batch.Builder) {
+						for pod := from; pod < to; pod++ {
+							b.Float(b.Define(labels.FromStrings("__name__", "m", "pod", strconv.Itoa(pod))), time.Now().UnixMilli(), v)
+						}
+					})
+				}
+				run := func(d time.Duration, from, to int) {
+					for range d / interval {
+						time.Sleep(interval)
+						scrape(from, to, 1)
+						s.noteSize(sh.Shard)
+						s.watch(sh.Sweeps(), time.Since(began), maxSweepEvery, 0)
+						if u := s.due(sh.Shard, 0, 0, time.Since(began), maxSweepEvery, 0); u != nil {
+							sh.Entry(u.Append(nil))
+						}
+					}
+				}
+				run(20*time.Minute, 0, pods)
+				time.Sleep(interval)
+				scrape(0, pods/3, math.Float64frombits(value.StaleNaN))
+
+				// The second third falls silent with no marker, as when its sender is away.
+				if isRollout {
+					run(4*time.Minute, pods*2/3, pods*4/3)
+				} else {
+					run(4*time.Minute, pods*2/3, pods)
+				}
+				require.EqualValues(t, pods, sh.Usage().Series)
+				require.Equal(t, !isRollout, sh.IsLive(labels.FromStrings("__name__", "m", "pod", "0")))
+				require.Equal(t, isRollout, holdsManyRetired(sh.Shard))
+				sh.Flush()
+				require.False(t, holdsManyRetired(sh.Shard))
+			})
 		})
 	}
 }

@@ -84,12 +84,20 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 		return false
 	case !h.capacity.suffices(h.cfg.ID) && sh.Floor() > sh.DurableFloor(): // which may let files go
 		return true
+	case holdsManyRetired(sh):
+		return true
 	case float64(now-s.cleanAt) >= share*float64(period/5):
 		if u := sh.Usage(); u.Unflushed >= max(u.Series*ampleBytes, 4*worthCheckpoint) {
 			return true
 		}
 	}
 	return sh.Deleting() || sh.AwaitsPurge() || sh.AwaitsOffload()
+}
+
+// holdsManyRetired reports whether a checkpoint would free much, as after a rollout: a retired series stays in memory until the next.
+func holdsManyRetired(sh *store.Shard) bool {
+	const share, least = 4, 256 << 10
+	return sh.Usage().Retired >= max(sh.SeriesMemory().Bytes/share, least)
 }
 
 // scattered returns the shards that should checkpoint to free memory. A late sample for each series takes far more of that than
