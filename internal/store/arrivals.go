@@ -12,6 +12,7 @@ type arrivals struct {
 	now    int64    // of the entry that is being applied
 	since  int64    // when this copy was opened, or last forgot
 	heard  []uint32 // by slot: Unix seconds, rounded up, or 0
+	paused bool     // the entries are read from the log again
 	latest int64    // when heard last got a time
 }
 
@@ -21,7 +22,7 @@ func (a *arrivals) note(slot uint32, t int64, gap int32) bool {
 }
 
 func (a *arrivals) noteOld(slot uint32, t int64, gap int32) bool {
-	if t < a.now-batch.HistoryAge.Milliseconds() || t >= a.now-silenceOf(gap).Milliseconds()/2 {
+	if a.paused || t < a.now-batch.HistoryAge.Milliseconds() || t >= a.now-silenceOf(gap).Milliseconds()/2 {
 		return false
 	}
 	for len(a.heard) <= int(slot) {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -50,6 +51,12 @@ type tally struct {
 type counts struct {
 	groups  map[Group]Count
 	counter Counter // or nil
+
+	// paused says that the shard is replaying its log, and no series has a standing yet. It had had savedBirths by its checkpoint.
+	paused      bool
+	savedBirths uint64
+
+	lastGroup groupOfBase
 
 	touched []uint32 // the slots whose standing the entry being applied may have changed
 	changes []Change // that groups and counter have not been given yet
@@ -104,18 +111,22 @@ func (sh *Shard) metricCountsLocked(scope tenant.Scope) iter.Seq2[*metric, Metri
 func (sh *Shard) SetCounter(counter Counter) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
+	sh.counts.setCounter(counter)
+}
+
+func (c *counts) setCounter(counter Counter) {
 	tell := func(to Counter, sign int64) {
 		if to == nil {
 			return
 		}
-		changes := make([]Change, 0, len(sh.counts.groups))
-		for g, count := range sh.counts.groups {
+		changes := make([]Change, 0, len(c.groups))
+		for g, count := range c.groups {
 			changes = append(changes, Change{Group: g, Count: Count{}.Plus(count, sign)})
 		}
 		to(changes, nil)
 	}
-	tell(sh.counts.counter, -1)
-	sh.counts.counter = counter
+	tell(c.counter, -1)
+	c.counter = counter
 	tell(counter, +1)
 }
 
@@ -127,6 +138,9 @@ func (sh *Shard) mayChangeCounts(t int64) bool {
 
 // touch has a live series recounted at the end of the entry. A stream stands for its series.
 func (sh *Shard) touch(slot uint32) {
+	if sh.counts.paused {
+		return
+	}
 	if sh.live.at(slot).is(aStream) {
 		c := sh.replicas.Find(slot)
 		if c == nil {
@@ -158,6 +172,7 @@ func (sh *Shard) recount(now time.Time) {
 		c.publish()
 	}
 	c.touched = nil
+	c.lastGroup = groupOfBase{}
 }
 
 func (c *counts) publish() {
@@ -260,7 +275,7 @@ func (sh *Shard) setStanding(slot uint32, to standing, isBorn bool) {
 	if count == (Count{}) {
 		return
 	}
-	change, changes := Change{sh.groupAt(slot), count, isBorn}, sh.counts.changes
+	change, changes := Change{sh.changedGroup(slot), count, isBorn}, sh.counts.changes
 	if last := len(changes) - 1; last >= 0 && changes[last].Group == change.Group && changes[last].Born == isBorn {
 		changes[last].Count = changes[last].Plus(count, 1)
 	} else {
@@ -268,12 +283,25 @@ func (sh *Shard) setStanding(slot uint32, to standing, isBorn bool) {
 	}
 }
 
+// groupAt goes by a series' base, since those that share one have one job.
 func (sh *Shard) groupAt(slot uint32) Group {
-	job := sh.live.Value(slot, model.JobLabel)
-	if s := sh.live.at(slot); !s.is(aStream) {
-		return groupOf(sh.metricOf(slot).name, job)
+	c := sh.live.cohortAt(slot)
+	return groupOf(sh.live.metrics[c.metric].name, sh.live.pool.Get(labelpool.Ref{Base: c.base}, model.JobLabel))
+}
+
+// groupOfBase holds until the next recount, which comes before the pool is renewed.
+type groupOfBase struct {
+	Group
+	base uint32 // 1 more than in labelpool.Ref, or 0
+}
+
+// changedGroup is groupAt for setStanding, which mostly gets siblings in a row.
+func (sh *Shard) changedGroup(slot uint32) Group {
+	last := &sh.counts.lastGroup
+	if base := sh.live.cohortAt(slot).base + 1; last.base != base {
+		*last = groupOfBase{sh.groupAt(slot), base}
 	}
-	return groupOf(sh.live.Value(slot, model.MetricNameLabel), job)
+	return last.Group
 }
 
 // appendLate appends a series if it is Late. v is its timesOf.
@@ -308,6 +336,10 @@ func (sh *Shard) Review(now time.Time) {
 	var late []Late
 	for from, more := uint32(0), true; more; from += reviewRun {
 		sh.mu.RLock()
+		if sh.counts.paused {
+			sh.mu.RUnlock()
+			return
+		}
 		more = int(from+reviewRun) < len(sh.live.places)
 		changed, late = sh.reviewFrom(from, now, changed[:0], late[:0])
 		sh.counts.bytes.Store(sh.seriesBytes())
@@ -354,11 +386,26 @@ func (sh *Shard) reviewFrom(from uint32, now time.Time, changed []uint32, late [
 	return changed, late
 }
 
-// countAll gives a shard that is being opened its counts.
-func (sh *Shard) countAll() {
+// EndReplay gives its counts to a shard from OpenToReplay. Counting at each entry would take a quarter of a restart.
+func (sh *Shard) EndReplay() {
+	sh.mu.Lock()
+	counter := sh.counts.counter
+	sh.counts.paused = false
+	sh.arrivals = arrivals{since: time.Now().UnixMilli()}
+	sh.counts.setCounter(nil) // The checkpoint's series are no births to it.
+	sh.countBorn(0, sh.counts.savedBirths)
+	sh.counts.setCounter(counter)
+	sh.countBorn(sh.counts.savedBirths+1, math.MaxUint64)
+	sh.mu.Unlock()
+}
+
+// countBorn counts the series whose numbers among the shard's births are in [first, last].
+func (sh *Shard) countBorn(first, last uint64) {
 	now := time.Now()
-	for slot := range sh.live.all {
-		sh.touch(slot)
+	for slot, s := range sh.live.all {
+		if birth := sh.live.birthAt(slot); first <= birth && birth <= last && !s.is(aStream) {
+			sh.touch(slot)
+		}
 		if len(sh.counts.touched) == reviewRun {
 			sh.recount(now)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -182,5 +183,35 @@ func (n *estateNode) checkpoint() {
 func (n *estateNode) reopen() {
 	for id := range n.shards {
 		n.shards[id] = storetest.Open(n.t, n.store, cluster.ShardID(id))
+	}
+}
+
+// churn lets a while pass with one sample for each series and sweep, and with a node's upkeep. It returns the CPU time of that.
+func (n *estateNode) churn(d time.Duration) (upkeep time.Duration) {
+	n.lastOnly = true
+	for range d / (2 * store.MaxSweepEvery) {
+		for range 2 {
+			n.scrape(store.MaxSweepEvery)
+			upkeep += threadTime(n.t, n.sweep)
+			n.lookUp()
+		}
+		upkeep += threadTime(n.t, n.checkpoint)
+	}
+	return upkeep
+}
+
+// lookUp selects the last hour's series of one pod, by a metric and without, so that both kinds of index are in use.
+func (n *estateNode) lookUp() {
+	now := time.Now().UnixMilli()
+	pod := labels.MustNewMatcher(labels.MatchEqual, "pod", n.Place(n.Service(0), 0, now-10*60_000).Pod)
+	metric := labels.MustNewMatcher(labels.MatchEqual, "__name__", "container_memory_working_set_bytes")
+	for _, ms := range [][]*labels.Matcher{{pod}, {metric, pod}} {
+		var found []store.Series
+		for _, sh := range n.shards {
+			var err error
+			found, err = sh.Select(found, ms, now-hourMillis, now)
+			require.NoError(n.t, err)
+		}
+		require.NotEmpty(n.t, found)
 	}
 }

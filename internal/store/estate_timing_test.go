@@ -44,3 +44,22 @@ func TestWhatTheEstateCosts(t *testing.T) {
 		t.Logf("opening: %d ns a series", int(threadTime(t, n.reopen))/n.Series)
 	})
 }
+
+// TestWhatADayOfChurnCosts is a benchmark too. It logs every second hour.
+func TestWhatADayOfChurnCosts(t *testing.T) {
+	if *estateScale == 0 {
+		t.Skip("needs -estate-scale, such as 0.001")
+	}
+	bubble.Test(t, func(t *testing.T) {
+		n := newEstateNode(t, estate.Config{Seed: *estateSeed, Scale: *estateScale}, *estateShards)
+		n.churn(time.Hour)
+		for hour := 3; hour <= 25; hour += 2 {
+			n.births, n.samples, n.applying = 0, 0, 0
+			upkeep := n.churn(2 * time.Hour)
+			u := n.store.Stats()
+			t.Logf("hour %d: %d live series, %d born; for each live one %.0f bytes of heap and %d of %d files; applying %v, upkeep %v, look-ups %v",
+				hour, u.Series, n.births, n.heap()/float64(u.Series), u.Bytes/u.Series, u.Files,
+				n.applying.Round(time.Millisecond), upkeep.Round(time.Millisecond), threadTime(t, n.lookUp).Round(time.Microsecond))
+		}
+	})
+}

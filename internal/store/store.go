@@ -219,13 +219,24 @@ func (s *Store) newShard(id cluster.ShardID) *Shard {
 // Open returns a shard as it was at its last published checkpoint, or empty if it has none. It first closes an earlier
 // Shard of that id. ErrCorrupt means that the copy must be dropped or imported.
 func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
+	sh, err := s.OpenToReplay(id)
+	if err == nil {
+		sh.EndReplay()
+	}
+	return sh, err
+}
+
+// OpenToReplay is Open for a shard that counts no series until EndReplay.
+func (s *Store) OpenToReplay(id cluster.ShardID) (*Shard, error) {
 	s.closeShard(id)
 	sh := s.newShard(id)
 	if err := sh.restore(); err != nil {
 		sh.cancel()
 		return nil, sh.wrap(err)
 	}
-	sh.countAll()
+	sh.counts.paused = true
+	sh.counts.savedBirths = sh.births
+	sh.arrivals.paused = true
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {

@@ -96,7 +96,7 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 
 // holdsManyRetired reports whether a checkpoint would free much, as after a rollout: a retired series stays in memory until the next.
 func holdsManyRetired(sh *store.Shard) bool {
-	const share, least = 4, 256 << 10
+	const share, least = 6, 256 << 10
 	return sh.Usage().Retired >= max(sh.SeriesMemory().Bytes/share, least)
 }
 

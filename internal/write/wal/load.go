@@ -7,8 +7,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 
 	"harborline.example/tidemark/internal/wire"
 )
@@ -27,13 +29,58 @@ func (l *Log) load() error {
 	if err != nil {
 		return err
 	}
-	var capacity bytes.Buffer
-	for i, start := range starts {
-		if err := l.loadSegment(start, i == len(starts)-1, &capacity); err != nil {
-			return fmt.Errorf("segment %s: %w", filepath.Base(l.path(start)), err)
+	// A large node's log takes seconds to read and check, so the segments after the one being loaded are scanned meanwhile.
+	ahead := make([]scanned, min(runtime.GOMAXPROCS(0), maxScans))
+	begin := func(i int) {
+		if s := &ahead[i%len(ahead)]; i < len(starts) {
+			s.reading.Go(func() { s.read(l.path(starts[i]), starts[i]) })
 		}
 	}
+	for i := range ahead {
+		begin(i)
+		defer ahead[i].reading.Wait()
+	}
+	for i, start := range starts {
+		s := &ahead[i%len(ahead)]
+		s.reading.Wait()
+		if err := l.loadSegment(start, i == len(starts)-1, s); err != nil {
+			return fmt.Errorf("segment %s: %w", filepath.Base(l.path(start)), err)
+		}
+		begin(i + len(ahead))
+	}
 	return errors.Join(wire.SyncDir(l.dir), wire.SyncDir(filepath.Dir(l.dir)))
+}
+
+// maxScans bounds the segments that are in memory at once.
+const maxScans = 8
+
+// scanned is a segment that has been read and checked. The next one uses its memory again.
+type scanned struct {
+	reading  sync.WaitGroup
+	capacity bytes.Buffer
+
+	data           []byte
+	records        []Record
+	offsets        []int64 // parallel to records
+	end            int     // as scan gives it
+	holes, damaged bool
+	err            error
+}
+
+func (s *scanned) read(path string, start int64) {
+	s.records = s.records[:0]
+	s.offsets = s.offsets[:0]
+	s.data, s.holes, s.err = readFile(path, &s.capacity)
+	if s.err == nil {
+		s.err = checkVersion(s.data)
+	}
+	if s.err != nil {
+		return
+	}
+	s.end, s.damaged = scan(s.data, start, func(r *Record, offset int64) {
+		s.records = append(s.records, *r)
+		s.offsets = append(s.offsets, offset)
+	})
 }
 
 func listSegments(dir string) (starts []int64, err error) {
@@ -47,21 +94,18 @@ func listSegments(dir string) (starts []int64, err error) {
 	return starts, err
 }
 
-func (l *Log) loadSegment(start int64, last bool, capacity *bytes.Buffer) error {
-	b, holes, err := readFile(l.path(start), capacity)
-	if err == nil {
-		err = checkVersion(b)
+func (l *Log) loadSegment(start int64, last bool, s *scanned) error {
+	if s.err != nil {
+		return s.err
 	}
-	if err != nil {
-		return err
-	}
-	end, damaged := scan(b, start, func(r *Record, offset int64) {
-		if l.opts.Visit == nil || l.opts.Visit(r) {
-			l.note(r, offset)
+	for i := range s.records {
+		if r := &s.records[i]; l.opts.Visit == nil || l.opts.Visit(r) {
+			l.note(r, s.offsets[i])
 		}
-	})
+	}
+	b, end, holes := s.data, s.end, s.holes
 	missing := len(l.segments) > 0 && start != l.end
-	l.damaged = l.damaged || damaged || missing || holes || (!last && end < written(b))
+	l.damaged = l.damaged || s.damaged || missing || holes || (!last && end < written(b))
 	if l.damaged && l.mirrored {
 		return l.errLost()
 	}

@@ -53,13 +53,17 @@ func (l *Log) locate(shard cluster.ShardID, i uint64) (segment, int64, bool) {
 // read replaces buf with the record at offset, and perhaps more.
 func (s *segment) read(buf []byte, offset int64) ([]byte, error) {
 	buf = buf[:0]
-	for want := int64(probe); ; want = recordSize(buf) {
+	want := int64(probe)
+	if s.mapped != nil { // A second read then costs nothing.
+		want = frameHeader
+	}
+	for ; ; want = recordSize(buf) {
 		have, size := len(buf), int(min(want, s.end-offset))
 		if size <= have {
 			return buf, nil
 		}
 		buf = slices.Grow(buf, size-have)[:size]
-		if _, err := s.file.ReadAt(buf[have:], offset-s.start+int64(have)); err != nil {
+		if err := s.readAt(buf[have:], offset-s.start+int64(have)); err != nil {
 			return buf, err
 		}
 	}

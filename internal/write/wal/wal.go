@@ -70,6 +70,7 @@ type segment struct {
 	mirror     *os.File // nil unless this process has written one
 	start, end int64
 	born       time.Time // or when it was found
+	mapped     []byte    // all of it, during Mapped
 }
 
 // index says where a shard's entries lie. Its offsets increase.
@@ -188,7 +189,7 @@ func (l *Log) prepareLocked() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.active = &segment{f, mirror, l.end, l.end, l.opts.Now()}
+	l.active = &segment{file: f, mirror: mirror, start: l.end, end: l.end, born: l.opts.Now()}
 	l.segments = append(l.segments, l.active)
 	return nil
 }

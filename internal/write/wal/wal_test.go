@@ -259,3 +259,32 @@ func TestASlowLogWritesOverZerosAndStillFindsDamage(t *testing.T) {
 	require.True(t, again.Damaged(), "a group that has turned to zeros is no blank")
 	require.Len(t, found, len(want)-1)
 }
+
+func TestALogOfManySegmentsReadsTheSameWhenMapped(t *testing.T) {
+	const entries = 10 * maxScans
+	dir, opts := t.TempDir(), Options{SegmentBytes: 2 * sectorBytes, Sync: noSync}
+	l, _ := open(t, dir, opts)
+	var written []Record
+	for i := range uint64(entries) {
+		written = append(written, record(1, i+1, 100*int(i)))
+		require.NoError(t, l.Append(written[i:]))
+	}
+	require.NoError(t, l.Close())
+
+	l, found := open(t, dir, opts)
+	require.Len(t, found, entries)
+	require.Greater(t, len(l.segments), 2*maxScans)
+	require.NoError(t, l.Mapped(func() error {
+		got, err := read(l, 1, 1, entries)
+		require.NoError(t, err)
+		require.Equal(t, written, got)
+
+		require.NoError(t, os.Truncate(l.path(l.segments[0].start), 0))
+		_, err = read(l, 1, 1, entries)
+		require.ErrorIs(t, err, ErrGone)
+		return nil
+	}))
+	got, err := read(l, 1, entries, entries)
+	require.NoError(t, err)
+	require.Equal(t, written[entries-1:], got)
+}
