@@ -180,9 +180,13 @@ func (x *Strips) Distinct(seen *Seen, src Source, add func(text string), labelsO
 			if !counts {
 				continue
 			}
-			if text := x.Key.of(src, r, &scratch); x.hash(text) == hash {
+			text := x.Key.of(src, r, &scratch)
+			own := x.hash(text)
+			if text != "" && !seen.has(own) { // Its lanes may be of as many pods.
 				add(text)
-				seen.add(hash)
+				seen.add(own)
+			}
+			if own == hash {
 				return true
 			}
 		}
