@@ -35,6 +35,7 @@ func (s *Server) lookup(p *params) (l engine.Lookup, matchErr error) {
 		if err := checkLength(text); err != nil {
 			return l, err
 		}
+		text = pattern.Factor(text)
 		if err := patterns.AddMatchers(text); err != nil {
 			return l, err
 		}

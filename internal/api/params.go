@@ -20,7 +20,7 @@ import (
 // Limits on a read.
 const (
 	maxFormBytes  = 1 << 20
-	maxQueryBytes = 256 << 10
+	maxQueryBytes = 768 << 10
 	maxTimeout    = sched.MaxTimeout
 
 	// maxTime leaves room to add and subtract times and durations.

@@ -1,6 +1,7 @@
 package pattern
 
 import (
+	"iter"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -9,24 +10,35 @@ import (
 
 // AddMatchers adds the expressions of the matchers in a query or a selector. It must come before parsing, which compiles them.
 func (t *Tally) AddMatchers(text string) error {
-	if !strings.Contains(text, "~") {
-		return nil
-	}
-	var item parser.Item
-	for lex, isNext := parser.Lex(text), false; item.Typ != parser.EOF && item.Typ != parser.ERROR; {
-		lex.NextItem(&item)
-		if item.Typ == parser.COMMENT {
-			continue
+	for _, expr := range matcherExpressions(text) {
+		if err := t.Add(expr); err != nil {
+			return err
 		}
-		if isNext && item.Typ == parser.STRING {
-			expr, _ := strutil.Unquote(item.Val) // The parser tells of a bad string.
-			if err := t.Add(expr); err != nil {
-				return err
-			}
-		}
-		isNext = item.Typ == parser.EQL_REGEX || item.Typ == parser.NEQ_REGEX
 	}
 	return nil
+}
+
+// matcherExpressions gives the regular expression of each matcher in a text, with the string that holds it. It leaves a bad
+// string to the parser.
+func matcherExpressions(text string) iter.Seq2[parser.Item, string] {
+	return func(yield func(parser.Item, string) bool) {
+		if !strings.Contains(text, "~") {
+			return
+		}
+		var item parser.Item
+		for lex, isNext := parser.Lex(text), false; item.Typ != parser.EOF && item.Typ != parser.ERROR; {
+			lex.NextItem(&item)
+			if item.Typ == parser.COMMENT {
+				continue
+			}
+			if isNext && item.Typ == parser.STRING {
+				if expr, err := strutil.Unquote(item.Val); err == nil && !yield(item, expr) {
+					return
+				}
+			}
+			isNext = item.Typ == parser.EQL_REGEX || item.Typ == parser.NEQ_REGEX
+		}
+	}
 }
 
 // AddCalls adds the expressions that a query compiles while it runs.

@@ -41,6 +41,27 @@ func TestAVariableWithThousandsOfValuesGetsASummary(t *testing.T) {
 	require.Equal(t, "summary", g.check(req).Trace.Path)
 }
 
+func TestVariablesWithThousandsOfPodsOrHundredsOfPatternsAreAnswered(t *testing.T) {
+	w, g := anHour(t, engine.Config{})
+	var pods, patterns []string
+	for i := range 10_000 {
+		pods = append(pods, fmt.Sprintf("checkout-service-%d-%x-x7k2p", i/20, i*7919))
+		if i%20 == 0 {
+			patterns = append(patterns, fmt.Sprintf("checkout-service-%d-[^-]+-[^-]+", i/10))
+		}
+		if i%100 == 0 {
+			w.load(noon-minute, fmt.Sprintf(`cpu{pod=%q} %d`, pods[i], i))
+		}
+	}
+	for _, expr := range []string{"(" + strings.Join(pods[50:], "|") + ")", strings.Join(patterns[:300], "|")} {
+		req := lastHour(`sum(cpu{pod=~"`+expr+`"}) + count(rate(g[1m]))`, noon)
+		require.NotEmpty(t, g.check(req).Value)
+	}
+	req := lastHour(`sum(cpu{pod=~"(`+strings.Join(pods, "|")+`)"})`, noon)
+	g.warm(req)
+	require.Equal(t, "summary", g.check(req).Trace.Path)
+}
+
 func TestASlowMatcherStopsOnTheNodes(t *testing.T) {
 	w, g := anHour(t, engine.Config{})
 	for i := range 8000 { // Matching them all takes minutes.

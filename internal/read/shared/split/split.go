@@ -187,6 +187,7 @@ func Parse(p parser.Parser, text string) (parser.Expr, error) {
 	if len(text) > MaxTokens && countTokens(text) > MaxTokens {
 		return nil, fault.Limit("the query has more than %d tokens", MaxTokens)
 	}
+	text = pattern.Factor(text)
 	var patterns pattern.Tally
 	if err := patterns.AddMatchers(text); err != nil {
 		return nil, err
