@@ -8,31 +8,29 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
-// A home that works on a query is taken for dead once it has answered nothing, not even a probe, for silentTimeouts.
+// A peer counts as dead once it has answered nothing, not even a probe, for silentTimeouts times Config.Timeout.
 const silentTimeouts = 5
 
 // ask returns a home's reply. If that is empty, the second result says why.
 //
-// If mayWait is nil, the reply is due within the timeout. Otherwise the home may take as long as it shows signs of life and mayWait agrees.
+// After each Config.Timeout, ask waits on only if home shows signs of life and mayWait agrees. A failed or dead home is fenced, so
+// that later calls skip it. A slow home is not: the usual cause is a full network, which reading from the nodes again would fill further.
 func (x *Exchange) ask(ctx context.Context, home *peer, method rpc.Method, req []byte, mayWait func(time.Duration) bool) (_ []byte, why string) {
 	type result struct {
 		reply []byte
 		err   error
 	}
 	began := time.Now()
-	done, offered := make(chan result, 1), make(chan int, 1)
+	done := make(chan result, 1)
 	cancel := x.cfg.Pool.Start(home.addr, method, req, func(o rpc.Offer) {
 		o.Fetch(sched.Rank{})
-		offered <- o.Size
+		home.hear()
 	}, func(reply []byte, err error) { done <- result{reply, err} })
 	defer cancel()
 	late := time.NewTimer(x.cfg.Timeout)
 	defer late.Stop()
 	for {
 		select {
-		case size := <-offered:
-			late.Reset(x.cfg.Timeout + time.Duration(min(size, maxEntry))*timePerByte)
-			home.hear()
 		case r := <-done:
 			if r.err != nil {
 				home.fence()
@@ -41,7 +39,7 @@ func (x *Exchange) ask(ctx context.Context, home *peer, method rpc.Method, req [
 			home.hear()
 			return r.reply, "none"
 		case <-late.C:
-			if mayWait == nil || !x.seemsAlive(home, began) {
+			if !x.seemsAlive(home, began) {
 				home.fence()
 				return nil, "late"
 			}

@@ -2,7 +2,7 @@
 //
 // Each key has a home among the gateways, by rendezvous hash. A gateway leaves a copy of its entry there, and asks there
 // when its own is missing or far behind. It checks a fetched entry against the shards as it does its own, so the entry's origin
-// has no bearing on the answer. It may also have the home evaluate a query. A home that is late costs only the queries then
+// has no bearing on the answer. It may also have the home evaluate a query. A home that falls silent costs only the queries then
 // waiting, and is passed over until it answers a probe in time.
 // An Exchange is safe for concurrent use.
 package exchange
@@ -27,9 +27,7 @@ import (
 const (
 	// DefaultTimeout is the default of Config.Timeout.
 	DefaultTimeout = 40 * time.Millisecond
-	// timePerByte extends the timeout for a large entry, once its home has said that it is coming: 400 Mbit/s.
-	timePerByte = 20 * time.Nanosecond
-	// callTimeout ends a probe, or a copy on its way home.
+	// callTimeout ends a probe, a fetch, or a copy on its way home.
 	callTimeout = 3 * time.Second
 	// maxEntry is the largest entry that travels, and maxLeaving bounds all the copies on their way home.
 	maxEntry   = 32 << 20
@@ -51,7 +49,7 @@ type Config struct {
 	Results *cache.Results
 	// Answer is given what another gateway has delegated. It returns the reply, or nil.
 	Answer     func(ctx context.Context, req []byte) []byte
-	Timeout    time.Duration // how long a query waits for a home
+	Timeout    time.Duration // how long a query waits for a home before that is probed
 	Now        func() time.Time
 	Contain    func(work func()) error // as in gather.Config
 	Registerer prometheus.Registerer
@@ -110,7 +108,7 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 		return own
 	}
 	asked := time.Now()
-	reply, result := x.ask(ctx, home, fetchMethod, fetchRequest{key, want, lacks}.append(x.header()), nil)
+	reply, result := x.ask(ctx, home, fetchMethod, fetchRequest{key, want, lacks}.append(x.header()), func(waited time.Duration) bool { return waited < callTimeout })
 	defer func() { x.fetches.WithLabelValues(result).Inc() }()
 	if len(reply) == 0 {
 		return own

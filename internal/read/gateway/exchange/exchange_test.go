@@ -73,8 +73,9 @@ func TestHomesAreAgreedEvenAndStable(t *testing.T) {
 	}
 }
 
-func TestALateHomeIsWaitedForOnceAndUsedWhenItRecovers(t *testing.T) {
-	for _, delay := range []time.Duration{2 * DefaultTimeout, time.Hour} {
+func TestASilentHomeIsWaitedForOnceAndUsedWhenItRecovers(t *testing.T) {
+	const noticed = (silentTimeouts + 1) * DefaultTimeout
+	for _, delay := range []time.Duration{2 * noticed, time.Hour} {
 		bubble.Test(t, func(t *testing.T) {
 			pool, m := new(slowPool), gateways(2)
 			x := newExchange("gateway-0", pool)
@@ -89,10 +90,30 @@ func TestALateHomeIsWaitedForOnceAndUsedWhenItRecovers(t *testing.T) {
 				}
 				return sum
 			}
-			require.Equal(t, DefaultTimeout, waited(delay))
+			require.Equal(t, noticed, waited(delay))
 			require.Greater(t, waited(time.Millisecond), 250*time.Millisecond, "about half the keys have that home again")
 		})
 	}
+}
+
+func TestAHomeBehindAFullNetworkStaysTheHome(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const delay = 3*DefaultTimeout + time.Millisecond
+		defer time.Sleep(callTimeout)
+		pool, m := new(slowPool), gateways(2)
+		pool.delay.Store(int64(delay))
+		x := newExchange("gateway-0", pool)
+		key := keyOf(0)
+		for i := 1; x.IsHome(m, key); i++ {
+			key = keyOf(i)
+		}
+		for range 100 {
+			began := time.Now()
+			x.Fetch(t.Context(), m, key, hour, nil)
+			require.Equal(t, delay, time.Since(began))
+			require.False(t, x.IsHome(m, key))
+		}
+	})
 }
 
 func FuzzRequests(f *testing.F) {

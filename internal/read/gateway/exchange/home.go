@@ -85,7 +85,7 @@ func (x *Exchange) probe(p *peer) {
 		return
 	}
 	p.heardAt = time.Now()
-	if time.Since(began) <= x.cfg.Timeout/2 {
+	if time.Since(began) < silentTimeouts*x.cfg.Timeout {
 		p.fenced.Store(false)
 	}
 }
