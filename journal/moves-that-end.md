@@ -40,6 +40,6 @@ The simulator runs its faults over moves that retry, with a planted bug that dec
 
 ## What is left
 
-- A switch that needs over 24 s is tried for ever, and holds up the metric's writes for half of the time. `status` counts the tries, and `widen --cancel` ends it. A catch-up sends each series that
-  was written, so this needs a source that is written faster than one core copies it. So large metrics must begin wide.
+- While a catch-up takes over 24 s, no switch is tried, and the move waits with that in `status`. A catch-up sends each series that
+  was written, so this needs a source that is written faster than one core copies it. So [large metrics begin wide, or move early](first-scrape.md).
 - A deletion still cancels a move, and so does a target with no room.

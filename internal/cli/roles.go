@@ -23,7 +23,7 @@ type clusterFlags struct {
 	Retention     *duration `placeholder:"15d" help:"How long a new cluster keeps samples (default 15d; m is minutes). It can raise the retention of an existing cluster. Only the retention command lowers it."`
 	RebuildAfter  duration  `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
 	Shards        count     `placeholder:"1024" help:"Shards of a new cluster, a power of two (default 1024, or more with over 400 --nodes). It cannot change later, and should be at least the most nodes that there will be."`
-	Spread        count     `placeholder:"8" help:"Shards that a metric begins on in a new cluster (default 8), doubled for a histogram's buckets. A large metric can be widened later."`
+	Spread        count     `placeholder:"8" help:"Shards that a metric begins on in a new cluster (default 8, or up to 64 if 15 or more large nodes found it), doubled for a histogram's buckets. A large metric can be widened later."`
 	AutoWiden     bool      `default:"true" negatable:"" help:"Move a metric to more shards by itself once it is too large or too hot for its own (the default). Otherwise status names such metrics, and the widen command moves them."`
 	DefaultTenant string    `placeholder:"NAME" help:"The tenant of requests that name none, and of older releases' data: as last time, or anonymous."`
 	LayoutOf      string    `enum:",0.1.0,0.2.0,0.3.0" default:"" hidden:"" help:"Place a new cluster's series as this release did, to restore the bucket of a cluster that it founded."`

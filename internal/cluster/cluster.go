@@ -46,6 +46,8 @@ type Member struct {
 	// AfterCrash says that the last process in this folder ended without being told to stop.
 	AfterCrash bool `json:"after_crash,omitempty"`
 	Build
+	// Memory is a node's --memory, in bytes. 0.5.0 does not tell it.
+	Memory int64 `json:"memory_bytes,omitempty"`
 	// Folder tells a node's data folder from any copy of its files, and stays the same across restarts.
 	Folder int64 `json:"folder,omitempty"`
 	// Network tells a node's network stack from any other, and changes when its machine or container restarts. Only within one does

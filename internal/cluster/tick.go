@@ -8,9 +8,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// In a large cluster a write costs what its frames, wake-ups and fsyncs do, whatever its samples. So nodes that share
-// their shards have one primary for all of them, and under steady load every gateway sends it one frame at the same
-// instant of each tick. Primaries have different instants, which spreads the work of gateways and of machines.
+// In a large cluster, writes cost mainly frames, wake-ups and fsyncs, however few samples they have. So nodes that share their
+// shards have one primary for all of them. Under steady load every gateway sends that primary one frame at the same instant of
+// each tick, and one fsync serves them all. Primaries have different instants, which spreads the work of gateways and machines.
 const (
 	// WriteTick is the time between a gateway's frames to one node, under steady load.
 	WriteTick = 250 * time.Millisecond
@@ -20,16 +20,17 @@ const (
 	// ShortTick takes the place of WriteTick in a cluster that is not Large, whose primaries all have the same instant.
 	ShortTick = 20 * time.Millisecond
 
-	largeNodes = 16
+	// LargeNodes is the fewest nodes of a cluster that is Large.
+	LargeNodes = 16
 )
 
-// Large reports whether the cluster has nodes enough for that.
+// Large reports whether the cluster has at least LargeNodes nodes, up or down.
 func (m *Map) Large() bool {
 	nodes := 0
 	for _, mb := range m.Members {
 		if mb.Role == Node {
 			nodes++
-			if nodes == largeNodes {
+			if nodes == LargeNodes {
 				return true
 			}
 		}
@@ -43,9 +44,9 @@ func (id ID) WritePhase() int { return int(id.hash() % WritePhases) }
 
 func (id ID) hash() uint64 { return xxhash.Sum64String(string(id)) }
 
-// Preference orders a shard's wanted replicas as its primaries, in a cluster that is Large or not.
-func Preference[S ~string](replicas []S, large bool) []S {
-	if large {
+// Preference orders a shard's wanted replicas as its primaries, given Map.TeamsShareAPrimary.
+func Preference[S ~string](replicas []S, teamsShare bool) []S {
+	if teamsShare {
 		replicas = slices.Clone(replicas)
 		slices.SortFunc(replicas, func(a, b S) int { return cmp.Compare(ID(a).hash(), ID(b).hash()) })
 	}

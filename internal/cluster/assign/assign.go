@@ -4,9 +4,19 @@
 //
 // It only says what is wanted. The nodes copy the data and change the views, and no replica is taken out of
 // Shard.Replicas before the one that replaces it is in sync. Shards go to teams, small sets of nodes that share many
-// shards, so that each node talks to few peers. Replicas are placed by series, and a hot shard's readers by measured CPU.
+// shards, so that each node talks to few peers. Replicas are placed by series and lasting heat, and a hot shard's readers by recent CPU.
 //
 // No copy takes a node past a safe share of its disk or its series limit. capacity.go has that invariant.
+//
+// Words used here:
+//   - A shard's weight is its live series plus a constant. A node's load is the weight of its shards.
+//   - Heat is the CPU that reads and summaries take.
+//   - A bundle is a run of shards that queries tend to ask together. A lot is the shards of a bundle that move together (lot.go).
+//   - A slot is a position in Shard.Replicas. The first two keep the summaries warm.
+//   - A node is away once it has been down for longer than a restart takes, and lost once its replicas are to be rebuilt.
+//
+// Begin with Next, which lists a round's steps by priority. fleet.go has the model that they share, choose.go picks a team, and
+// move.go carries a move out.
 package assign
 
 import (
@@ -31,8 +41,14 @@ type Reports struct {
 	// Loads is the number of live series of each shard, or nil if that is not known yet. Until it is, nothing moves
 	// for the sake of balance alone.
 	Loads []int64
+	// Filling says that the series are growing quickly, as in a first scrape. Loads then show which shards have reported last.
+	Filling bool
 	// Efforts is what each node that has been heard from spends its CPU on.
 	Efforts map[cluster.ID]cluster.Effort
+	// Heat is the CPU that each shard's reads and summaries usually take on all its holders, or nil if that is not known.
+	// HeatLasts says that it has been followed for long enough to move shards for it. Until then it only keeps moves from undoing those.
+	Heat      []int64
+	HeatLasts bool
 	// Capacities is what each node that has reported holds, and has room for. A shard moves only once a holder has reported.
 	Capacities map[cluster.ID]cluster.Capacity
 	// Warm reports whether a node has all of a shard's summaries warm.
@@ -62,6 +78,10 @@ func First(m *cluster.Map) {
 	m.Shards = make([]cluster.Shard, m.Layout.Shards)
 	f := survey(m, Reports{})
 	m.Copies = f.copies
+	// A bundle has most of a popular metric of one job, such as cAdvisor's. With one or two teams that evens out by itself.
+	if cluster.Dense(m.Members) && f.staying >= 3*MaxCopies {
+		f.bundle = 1
+	}
 	for first := 0; first < len(m.Shards); first += f.bundle {
 		team := f.arrange(nil, f.bestTeam(f.alone(first), nil, true).team)
 		for s := first; s < first+f.bundle; s++ {
@@ -85,8 +105,11 @@ func Next(m *cluster.Map, r Reports) {
 	f.rescue(r.Steady)
 	f.repair()
 	f.drainFull()
-	if r.Loads != nil {
+	if r.Loads != nil && !r.Filling {
 		f.partNews()
+		if r.HeatLasts && !f.overloaded(r) {
+			f.cool(r.Turn)
+		}
 		f.balance(r.Turn)
 		f.balanceRoles()
 	}

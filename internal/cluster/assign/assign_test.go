@@ -271,3 +271,39 @@ func TestLightBundlesStayWholeAndHeavyOnesSpread(t *testing.T) {
 		t.Errorf("%d of 256 bundles are whole", whole)
 	}
 }
+
+// Here four nodes of a zone with consecutive names share a machine.
+func TestTheNodesOfAMachineHaveTheirOtherCopiesOnDifferentMachines(t *testing.T) {
+	const nodes, zones, perMachine = 396, 3, 4
+	w := newWorld(t, 1, placement.Default(), nodes, zones)
+	machineOf := map[cluster.ID]int{}
+	for i, id := range w.nodes() {
+		machineOf[id] = i/(zones*perMachine)*zones + i%zones
+	}
+	partners := map[[2]int]bool{}
+	for _, s := range w.m.Shards {
+		for i, a := range s.Replicas {
+			for _, b := range s.Replicas[:i] {
+				partners[[2]int{machineOf[a], machineOf[b]}] = true
+				partners[[2]int{machineOf[b], machineOf[a]}] = true
+			}
+		}
+	}
+	if mean := float64(len(partners)) / (nodes / perMachine); mean < 7 {
+		t.Errorf("a machine shares shards with %.1f others, of 8 at most", mean)
+	}
+}
+
+// A write costs a node a message for each of its peers.
+func TestNodesThatJoinOneByOneKeepFewPeers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, placement.Default(), 3, 0)
+	w.fill()
+	for range suite.Size(13, 21) {
+		w.add(1)
+		w.expect("one added", 1.1, 12)
+	}
+	if f := w.figures(); f.meanPeers > 8.5 {
+		t.Errorf("a mean node has %.1f peers", f.meanPeers)
+	}
+}

@@ -2,16 +2,23 @@ package assign
 
 import "slices"
 
+// This file picks the team of nodes for a lot, a few shards that move together, and evens out the nodes' loads. Each candidate
+// team gets a score, and the lowest wins. The score is the team's load plus penalties, each in percent of a mean node's load. For
+// example, a copy costs 1% and a new pair of peers 4%, so a lot goes to an existing team unless a new one is clearly lighter.
+
 // Shares of a node's mean load, in percent.
 const (
 	heavyAbove = 108 // a node above this sheds shards
-	lightBelow = 90  // a node below this is given some
-	wholeBelow = 80  // the shards of a heavier lot go their own ways
+	lightBelow = 90  // a node below this is given shards
+	wholeBelow = 80  // a lot above this is broken up into single shards
 	largeAbove = 40  // two shards above this may be too much for a node
 	worthwhile = 4   // what a move must gain for each replica that it copies
 
-	copyCost = 1 // these two only rank the candidates
+	copyCost = 1 // these only rank the candidates
 	peerCost = 4
+	heatCost = 15
+
+	fewPeers = 4
 )
 
 func (f *fleet) percent(p int64) int64 { return f.mean * p / 100 }
@@ -21,7 +28,7 @@ type choice struct {
 	team   []*node
 	load   int64 // of its nodes, not counting the lot. A move changes the sum of squared loads in proportion to this
 	copies int64
-	score  int64 // load, plus the cost of the copies, of kin and of nodes that become peers
+	score  int64 // load, plus the cost of the copies, of kin, of heat and of nodes that become peers
 }
 
 // bestTeam returns the best place for a lot that keeps the given nodes. If anywhere is set it may also be a team
@@ -67,6 +74,9 @@ func (f *fleet) rate(l lot, nodes []*node, isNew bool) choice {
 		default:
 			c.copies++
 		}
+		if f.overheats(l, n) {
+			c.score += f.percent(heatCost)
+		}
 		if isNew {
 			c.score += f.newPeersCost(n, nodes[:i])
 		}
@@ -79,11 +89,14 @@ func (f *fleet) rate(l lot, nodes []*node, isNew bool) choice {
 func (f *fleet) newPeersCost(n *node, peers []*node) (cost int64) {
 	for _, peer := range peers {
 		if n.peers[peer] == 0 && len(n.shards)+len(peer.shards) > 0 {
-			cost += f.percent(peerCost)
+			cost += f.percent(peerCost) * int64(1+n.surplusPeers()+peer.surplusPeers())
 		}
 	}
 	return cost
 }
+
+// surplusPeers counts a node's peers beyond fewPeers. A write costs a node a message for each peer, whatever their shards.
+func (n *node) surplusPeers() int { return max(len(n.peers)-fewPeers, 0) }
 
 // fill completes a team with the lightest nodes that welcome a lot and do not hold it, or returns nil if there are too few.
 func (f *fleet) fill(l lot, keep []*node) []*node {
@@ -136,21 +149,31 @@ func (f *fleet) shouldShed(n *node, open []*node) bool {
 	return n.load > f.percent(heavyAbove) || slices.ContainsFunc(open, light)
 }
 
-// shed starts the most useful move off n, among a few of different weights: of a lot, or if split is set of one shard.
-func (f *fleet) shed(n *node, split bool) bool {
-	const tries = 8
+// lotsOn returns the lots that could leave n now, or if split is set the single shards of those that have several.
+func (f *fleet) lotsOn(n *node, split bool) []lot {
 	free := func(s int) bool { return f.movable(s) && f.healthy(s) }
 	var lots []lot
 	for _, s := range n.shards {
 		if !free(s) {
 			continue
 		}
-		if l := f.lotOf(s, free); split && len(l.shards) > 1 {
+		l := f.lotOf(s, func(int) bool { return true })
+		if slices.ContainsFunc(l.shards, func(o int) bool { return !free(o) }) { // as after an outage, when they catch up one by one
+			continue
+		}
+		if split && len(l.shards) > 1 {
 			lots = append(lots, f.alone(s))
 		} else if !split && s == slices.Min(l.shards) {
 			lots = append(lots, l)
 		}
 	}
+	return lots
+}
+
+// shed starts the most useful move off n, among a few of different weights: of a lot, or if split is set of one shard.
+func (f *fleet) shed(n *node, split bool) bool {
+	const tries = 8
+	lots := f.lotsOn(n, split)
 	byKey(lots, func(l lot) int64 { return -l.weight })
 	var (
 		bestLot  lot
@@ -166,6 +189,9 @@ func (f *fleet) shed(n *node, split bool) bool {
 			continue
 		}
 		if f.pairsLarge(l, to.team) || f.joinsNews(l, to.team) || f.crowds(l, to.team) {
+			continue
+		}
+		if n.load <= f.percent(fullestForHeat) && f.overheatsAny(l, to.team) {
 			continue
 		}
 		if g := float64(gain) * float64(l.weight); g > bestGain {
@@ -193,6 +219,10 @@ func (f *fleet) balanceRoles() {
 			continue
 		}
 		l := f.lotOf(s, free)
+		whole := f.lotOf(s, func(o int) bool { return len(f.m.Shards[o].Readers) == 0 })
+		if len(l.shards) < len(whole.shards) { // The others are still warming. Left behind, they would cost queries a second message.
+			continue
+		}
 		if order := f.betterOrder(l); order != nil {
 			for _, s := range l.shards {
 				f.place(s, order)

@@ -92,3 +92,30 @@ func TestSeriesThatRetireAfterABacklogMoveLittle(t *testing.T) {
 	t.Logf("%d copies by the live series, and %d by their trend", raw, smoothed)
 	require.Less(t, smoothed, raw/3)
 }
+
+// Each node reports every five seconds, at a moment of its own. The shards are equal, and gain 100 million series in three minutes.
+func TestNothingMovesForAFirstScrapeThatEndsEven(t *testing.T) {
+	t.Parallel()
+	copies := func(heedsFilling bool) int {
+		w := newWorld(t, 1, placement.Layout{Shards: 128, Spread: 8}, 9, 3)
+		w.maxSeries = 100e6
+		var trend Trend
+		reported := make([]int64, len(w.r.Loads))
+		for second := range 400 {
+			for s := range reported {
+				if slices.Index(w.nodes(), w.m.Shards[s].Replicas[0])/3*2 == second%5 {
+					reported[s] = int64(min(second, 180) * 100e6 / 180 / len(reported))
+				}
+			}
+			w.r.Loads = slices.Clone(reported)
+			trend.Smooth(w.r.Loads, time.Unix(int64(second), 0))
+			w.r.Filling = heedsFilling && trend.Filling()
+			w.round()
+		}
+		require.False(t, trend.Filling())
+		return w.copies
+	}
+	unheeded, heeded := copies(false), copies(true)
+	t.Logf("%d copies, and %d if the filling is not heeded", heeded, unheeded)
+	require.Less(t, heeded, unheeded/2)
+}

@@ -1,10 +1,15 @@
 package assign
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
 )
+
+// Each round begins with survey, which builds a model of the cluster from the map and the reports. The model shows every move in
+// progress as finished, and each new move changes it at once. So the later decisions of a round see the earlier ones, and no
+// imbalance is corrected twice.
 
 // maxMoves bounds the moves that one node takes part in at once. Below it, the bound is an eighth of the node's shards.
 const maxMoves = 64
@@ -25,6 +30,7 @@ type node struct {
 	disk     *budget // shared by the nodes of one file system
 
 	load   int64
+	heat   int64             // its part of its shards' Reports.Heat
 	roles  [warmCopies]int64 // the load for which it is the first, and the second, replica
 	shards []int
 	peers  map[*node]int // shards in common
@@ -52,6 +58,7 @@ type fleet struct {
 	nodes   []*node // zones take turns, so that equally loaded nodes are used up evenly across zones
 	byID    map[cluster.ID]*node
 	weights []int64
+	heats   []int64 // for each holder
 	sizes   []cluster.Size
 	placed  [][]*node // for each shard, its Target if it has one, or else its Replicas
 	grids   [][]int   // for each shard, indexes into Map.Grids; nil if there are none
@@ -65,15 +72,22 @@ type fleet struct {
 	copies  int   // wanted, for this many nodes
 	perZone int   // the most replicas of one shard that a zone has to hold, if every node has room
 	mean    int64 // load of a staying node
+
+	meanHeat, leastHeat int64
 }
 
 func survey(m *cluster.Map, r Reports) *fleet {
 	f := &fleet{
 		m: m, byID: map[cluster.ID]*node{}, teamOf: map[[MaxCopies]int]*team{},
 		weights: make([]int64, len(m.Shards)), sizes: make([]cluster.Size, len(m.Shards)), placed: make([][]*node, len(m.Shards)),
+		heats: make([]int64, len(m.Shards)),
 	}
 	f.listNodes(r)
 	f.hinted = m.MayHaveHints()
+	f.leastHeat = leastHeatOfFew
+	if m.Large() {
+		f.leastHeat = leastHeat
+	}
 	f.bundle = m.Layout.Bundle()
 	if 2*len(m.Shards)/f.bundle*f.copies < 3*f.staying {
 		f.bundle = 1
@@ -86,6 +100,9 @@ func survey(m *cluster.Map, r Reports) *fleet {
 			f.weights[s] += r.Loads[s]
 		}
 		total += f.weights[s]
+		if r.Heat != nil {
+			f.noteHeat(s, r.Heat[s])
+		}
 		if sh.Target == nil {
 			f.place(s, f.lookUp(sh.Replicas))
 			continue
@@ -101,7 +118,7 @@ func survey(m *cluster.Map, r Reports) *fleet {
 
 func (f *fleet) listNodes(r Reports) {
 	zones, sizes, turn := map[string]int{}, []int{}, map[*node]int64{}
-	for _, mb := range f.m.WithRole(cluster.Node) {
+	for _, mb := range shuffled(f.m.WithRole(cluster.Node)) {
 		zone, known := zones[mb.Zone]
 		if !known || mb.Zone == "" { // a node with no zone is its own
 			zone, zones[mb.Zone], sizes = len(sizes), len(sizes), append(sizes, 0)
@@ -134,6 +151,18 @@ func (f *fleet) listNodes(r Reports) {
 	}
 }
 
+// shuffled orders the nodes of a large cluster by a hash. Teams form in this order, and nodes with neighbouring names often share
+// a machine. By name, three machines would have all copies of several teams, and no read could leave them when they are busy.
+func shuffled(nodes []cluster.Member) []cluster.Member {
+	if len(nodes) >= cluster.LargeNodes {
+		slices.SortFunc(nodes, func(a, b cluster.Member) int { return cmp.Compare(teamOrder(a.ID), teamOrder(b.ID)) })
+	}
+	return nodes
+}
+
+// teamOrder is independent of the hash that picks a team's primary.
+func teamOrder(id cluster.ID) uint64 { return cluster.Everywhere.Rank(cluster.NodeHash(id)) }
+
 func (f *fleet) lookUp(ids []cluster.ID) []*node {
 	out := make([]*node, len(ids))
 	for i, id := range ids {
@@ -164,6 +193,7 @@ func (f *fleet) account(s, sign int) {
 	nodes, weight := f.placed[s], int64(sign)*f.weights[s]
 	for slot, n := range nodes {
 		n.load += weight
+		n.heat += int64(sign) * f.heats[s]
 		if slot < warmCopies {
 			n.roles[slot] += weight
 		}
@@ -175,6 +205,9 @@ func (f *fleet) account(s, sign int) {
 		for _, peer := range nodes {
 			if peer != n {
 				n.peers[peer] += sign
+				if n.peers[peer] == 0 {
+					delete(n.peers, peer)
+				}
 			}
 		}
 	}
@@ -207,7 +240,11 @@ func countMove(from, to []*node) {
 // busy reports whether a node takes part in as many moves as it may. One that is down does no work for them.
 func (f *fleet) busy(n *node) bool {
 	share := max(len(n.shards), len(f.placed)*f.copies/max(f.staying, 1))
-	return n.live && n.moves >= min(max(share/8, 2), maxMoves)
+	most := min(max(share/8, 2), maxMoves)
+	if most > f.bundle { // A bundle that starts just below the bound would overshoot it.
+		most -= most % f.bundle
+	}
+	return n.live && n.moves >= most
 }
 
 // hasSource reports whether shard s has a copy to move from, on a node that has reported its size.
@@ -257,8 +294,9 @@ func (f *fleet) move(l lot, to []*node) {
 	}
 }
 
-// arrange orders a team. A node that stays keeps its slot, and one that replaces a node of its own zone takes that one's, so that
-// no step of the move leaves two replicas in a zone. Each other slot goes to the node with least of its role.
+// arrange puts a team's nodes into slots, which are positions in Shard.Replicas. A node that stays keeps its slot. A new node
+// takes the slot of a leaving node of its own zone, so that no step of the move leaves two replicas in a zone. Each other slot
+// goes to the node with the least warmth for it.
 func (f *fleet) arrange(from, to []*node) []*node {
 	out := make([]*node, len(to))
 	fresh := slices.DeleteFunc(slices.Clone(to), func(n *node) bool { return slices.Contains(from, n) })

@@ -11,13 +11,14 @@ import (
 type lot struct {
 	shards []int
 	weight int64
+	heat   int64 // for each holder
 	size   cluster.Size
 	// perZone is the most replicas that its next team may have in one zone. A move for balance need not spread them further than they are.
 	perZone int
 }
 
 func (f *fleet) alone(s int) lot {
-	l := lot{shards: []int{s}, weight: f.weights[s], size: f.sizes[s], perZone: f.perZone}
+	l := lot{shards: []int{s}, weight: f.weights[s], heat: f.heats[s], size: f.sizes[s], perZone: f.perZone}
 	for _, n := range f.placed[s] {
 		l.perZone = max(l.perZone, inZone(f.placed[s], n.zone))
 	}
@@ -37,6 +38,7 @@ func (f *fleet) lotOf(s int, may func(s int) bool) lot {
 		if o != s && slices.Equal(f.placed[o], f.placed[s]) && may(o) {
 			l.shards = append(l.shards, o)
 			l.weight += f.weights[o]
+			l.heat += f.heats[o]
 			l.size = l.size.Plus(f.sizes[o])
 		}
 	}

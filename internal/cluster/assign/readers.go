@@ -7,14 +7,22 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A popular metric can overload the two replicas that answer its shard's reads, and moving the shard would only move the problem.
+// So the shard gets readers: its third replica, and further nodes that take a copy. With reads of 6 cores, two servers have 3
+// each, and a third takes 1 off each of them. A reader stays for a day after it was last needed.
+
 const (
 	// MaxHolders bounds a shard's replicas and readers together. Every write goes to each, and waits for the slowest.
 	MaxHolders = 8
 
 	// Shares of the median node's CPU, in percent.
-	hotAbove    = 150 // a node above this has its hottest shard's reads shared with one more node
-	coolBelow   = 125 // a reader may go if the others would stay below this
-	worthReader = 8   // what a reader must take off each of the others
+	hotAbove     = 150 // a node above this has its hottest shard's reads shared with one more node
+	coolBelow    = 125 // a reader may go if the others would stay below this
+	worthReader  = 8   // what a reader must take off each of the others
+	worthReplica = 5   // the same for a replica, which needs no copy
+
+	// A replica with nearlyAsBusy percent of a hot node's CPU is no help to that. Its warm-up would not end, and hold up all other help.
+	nearlyAsBusy = 75
 
 	// idleBelow is the CPU, in millionths of a core, under which a node holds nothing up however it compares.
 	idleBelow = 100_000
@@ -45,10 +53,10 @@ func (f *fleet) shareReads(r Reports) {
 			h.review(s)
 		}
 	}
-	if !h.known() || h.overloaded() {
+	if !h.known() || f.overloaded(r) {
 		return
 	}
-	hot := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.open() || !h.above(h.cpu[n], hotAbove) })
+	hot := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.open() || !h.needsHelp(n) })
 	byKey(hot, func(n *node) int64 { return -h.cpu[n] })
 	for _, n := range hot {
 		h.relieve(n)
@@ -86,20 +94,26 @@ func newHeat(f *fleet, r Reports) *heat {
 // known reports whether enough has been measured to judge by.
 func (h *heat) known() bool { return h.median > 0 && h.r.Loads != nil }
 
-// overloaded reports whether a third of the nodes are behind. A reader then has no idle cores to offer, and its warm-up takes busy ones.
+// overloaded reports whether a third of the nodes are behind. A new holder then has no idle cores to offer, and its warm-up takes busy ones.
 // The holders of one shard never count as that many.
-func (h *heat) overloaded() bool {
+func (f *fleet) overloaded(r Reports) bool {
 	behind := 0
-	for _, e := range h.r.Efforts {
+	for _, e := range r.Efforts {
 		if e.Behind {
 			behind++
 		}
 	}
-	return behind > max(h.staying/3, MaxHolders)
+	return behind > max(f.staying/3, MaxHolders)
 }
 
 func (h *heat) above(cpu, percent int64) bool {
 	return cpu > max(h.median, idleBelow*100/hotAbove)*percent/100
+}
+
+// needsHelp reports whether a node is hot both in the model and in fact. The model knows of help that is too new to be measured,
+// but not that gateways have sent a warm replica's exact reads to the third.
+func (h *heat) needsHelp(n *node) bool {
+	return h.above(min(h.cpu[n], h.r.Efforts[n.id].CPU), hotAbove)
 }
 
 // servers returns the nodes that answer a shard's reads from summaries.
@@ -168,7 +182,7 @@ func (h *heat) review(s int) {
 	sh := &h.m.Shards[s]
 	readers := slices.DeleteFunc(h.lookUp(sh.Readers), func(n *node) bool {
 		slot := slices.Index(h.placed[s], n)
-		unable := !n.staying || n.away || (n.stuck && !sh.View.Has(n.id))
+		unable := !n.staying || (n.away && h.replicasCover(s)) || (n.stuck && !sh.View.Has(n.id))
 		warmAnyway := sh.Target == nil && slot >= 0 && slot < warmCopies
 		return unable || warmAnyway || (slot < 0 && n.tooFullToRead())
 	})
@@ -185,6 +199,16 @@ func (h *heat) review(s int) {
 	if len(readers) < len(sh.Readers) {
 		h.set(s, readers)
 	}
+}
+
+// replicasCover reports whether every summary of shard s has a keeper among its replicas. Not so while a zone is down. If that zone's
+// reader went then, the other zone's would have to go too, and take along the last copies of some summaries.
+func (h *heat) replicasCover(s int) bool {
+	sh := &h.m.Shards[s]
+	isCold := func(n *node) bool { return sh.Division.Names(n.id) && !h.r.Warm(n.id, cluster.ShardID(s)) }
+	isOut := func(n *node) bool { return !serves(h.m, sh, n.id) }
+	replicas := h.lookUp(settled(sh))
+	return !slices.ContainsFunc(replicas, isOut) && !slices.ContainsFunc(replicas, isCold)
 }
 
 // tooFullToRead reports whether a node needs the room that its copies as a reader take.
@@ -227,18 +251,21 @@ func (h *heat) relieve(n *node) {
 	slices.Sort(shards)
 	byKey(shards, func(s int) int64 { return -gain(s) })
 	for _, s := range shards {
-		if !h.above(h.cpu[n], hotAbove) || gain(s) < h.median*worthReader/100 {
+		if !h.needsHelp(n) || gain(s) < h.median*worthReplica/100 {
 			return
 		}
-		if more := h.coolest(s, h.cpu[n]); more != nil {
-			h.set(s, append(h.lookUp(h.m.Shards[s].Readers), more...))
-			h.renew(s)
-			countMove(more, nil)
-			for _, reader := range h.extra(s, more) {
-				reader.claim(h.sizes[s])
-			}
-			return
+		more := h.coolest(s, n)
+		copies := h.extra(s, more)
+		if more == nil || (len(copies) > 0 && gain(s) < h.median*worthReader/100) {
+			continue
 		}
+		h.set(s, append(h.lookUp(h.m.Shards[s].Readers), more...))
+		h.renew(s)
+		countMove(more, nil)
+		for _, reader := range copies {
+			reader.claim(h.sizes[s])
+		}
+		return
 	}
 }
 
@@ -250,15 +277,21 @@ func (h *heat) steady(s int) bool {
 	})
 }
 
-// coolest returns the fewest further readers for shard s that the zones allow, and that would each use less than a given CPU, or nil.
-// A replica needs no copy, so it comes first. Of the others they are the coolest, counting their zones too, which may be machines.
-func (h *heat) coolest(s int, below int64) []*node {
+// coolest returns the fewest further readers for shard s that the zones allow, and that would each use less CPU than a hot node, or nil.
+// A replica needs no copy, so it comes first, or last if it is nearly as busy.
+// Of the others they are the coolest, counting their zones too, which may be machines.
+func (h *heat) coolest(s int, hot *node) []*node {
+	below := h.cpu[hot]
 	servers := h.servers(s)
 	extra := h.extra(s, h.lookUp(h.m.Shards[s].Readers))
 	gains := func(n *node, more int) bool {
 		return n.open() && !slices.Contains(servers, n) && h.cpu[n]+h.reads[s]/int64(len(servers)+more) < below
 	}
-	if i := slices.IndexFunc(h.placed[s], func(n *node) bool { return gains(n, 1) }); i >= 0 {
+	hasIdleCores := func(n *node) bool {
+		e := h.r.Efforts[n.id]
+		return !e.Behind && 100*e.CPU < nearlyAsBusy*h.r.Efforts[hot.id].CPU
+	}
+	if i := slices.IndexFunc(h.placed[s], func(n *node) bool { return gains(n, 1) && hasIdleCores(n) }); i >= 0 {
 		return []*node{h.placed[s][i]}
 	}
 	zoneCPU, zoneSize := map[int]int64{}, map[int]int64{}
@@ -285,6 +318,9 @@ func (h *heat) coolest(s int, below int64) []*node {
 				return with[len(extra):]
 			}
 		}
+	}
+	if i := slices.IndexFunc(h.placed[s], func(n *node) bool { return gains(n, 1) && !h.r.Efforts[n.id].Behind }); i >= 0 && len(extra) > 0 {
+		return []*node{h.placed[s][i]}
 	}
 	return nil
 }

@@ -43,6 +43,14 @@ func For(nodes int) Layout {
 	return l
 }
 
+// ForDense returns the layout with the spread that suits so many large nodes: 8 for every ten of them, up to 64. A metric with
+// a sixth of all series then has under four million on a shard, and each node is asked about as many shards as in a cluster of ten.
+func (l Layout) ForDense(nodes int) Layout {
+	const step, most = 8, 64
+	l.Spread = max(l.Spread, min(step*((nodes+5)/10), most, l.Shards/2))
+	return l
+}
+
 // Validate reports why a layout cannot be used.
 func (l Layout) Validate() error {
 	if l.Shards < 1 || l.Shards > 1<<16 || bits.OnesCount(uint(l.Shards)) != 1 {

@@ -10,7 +10,8 @@ import (
 const (
 	// FreezeTimeout is how long a source holds up writes for the first try of a switch. It is several times what that should take.
 	FreezeTimeout = 3 * time.Second
-	// Each later try may take twice as long, up to mostDoublings times. Otherwise an overload could block the move that would cure it.
+	// Each later try may take twice as long, up to LongestFreeze. Otherwise an overload could block the move that would cure it.
+	LongestFreeze = FreezeTimeout << mostDoublings
 	mostDoublings = 3
 	// InquireEvery is how often a target asks whether its move is still on. A Rollback can be lost, or overtake a Begin.
 	InquireEvery = 10 * time.Second

@@ -60,7 +60,7 @@ func newTerm(ctx context.Context, c *Controller) *term {
 		observing: make(chan struct{}, 1), fetches: rate.NewLimiter(fetchRate, fetchRate/8), held: map[cluster.ID]chan struct{}{},
 		lead: leader.New(leader.Config{
 			Self: c.self, ExpectNodes: c.cfg.ExpectNodes, Layout: c.cfg.Layout, RebuildAfter: c.cfg.RebuildAfter, Halt: c.cfg.Halt, Random: rand.Uint64,
-			AutoWiden: c.cfg.AutoWiden,
+			AutoWiden: c.cfg.AutoWiden, FitsSpread: c.cfg.SpreadFlag == 0 && c.cfg.Layout.BySource,
 		}, time.Now(), c.machine.state(), notes.Clock, notes.Commits),
 	}
 	t.planner = c.cfg.NewPlanner(t.clock, notes.Planner)

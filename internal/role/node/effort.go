@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// The controller moves hot shards and gives them more readers, so it must know what each node's CPU goes to. This file keeps
+// exponentially fading sums of the process's CPU time, and of the time spent on the reads of each shard and metric. Reports are
+// in millionths of a core.
+
 // effortSpan is the time over which effort is averaged: two refreshes of the slowest usual dashboard.
 const effortSpan = 2 * time.Minute
 
@@ -50,6 +54,9 @@ func (m *effortMeter) read(id cluster.ShardID, metric string, worked time.Durati
 	m.reads[part{id, metric}] += worked.Seconds()
 }
 
+// keep counts work on a shard's summaries, which is done for the sake of its reads.
+func (m *effortMeter) keep(id cluster.ShardID, worked time.Duration) { m.read(id, "", worked) }
+
 // measure returns the averages, given the process' CPU time so far.
 func (m *effortMeter) measure(now time.Time, cpu time.Duration) cluster.Effort {
 	m.mu.Lock()
@@ -84,7 +91,7 @@ func (m *effortMeter) measure(now time.Time, cpu time.Duration) cluster.Effort {
 		}
 	}
 	for id, worked := range byShard {
-		if worked > all/100 { // only a large part of a node's reads is worth sharing out
+		if worked > all/float64(max(100, 3*len(byShard))) { // The rest add up to little, however many shards the node has.
 			e.Reads[id] = int64(worked * onCore * millionths)
 		}
 	}

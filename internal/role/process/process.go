@@ -126,6 +126,9 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	p.Self = cluster.Member{Role: role, Zone: cfg.Zone, PID: os.Getpid(), Started: time.Now().UnixMilli(), Address: cmp.Or(cfg.Advertise, reachable(p.Server.Addr(), name))}
 	p.Self.HTTP = reachable(p.listener.Addr().String(), name)
 	p.Self.Release = Release()
+	if role == cluster.Node {
+		p.Self.Memory = cfg.Memory
+	}
 	if err := p.claimFolder(); err != nil {
 		return nil, err
 	}

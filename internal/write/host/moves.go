@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -97,7 +98,7 @@ const (
 )
 
 // needsAnotherCopy notes how long a source has taken to copy its recent writes. The last copy has what was written meanwhile,
-// so writes are not frozen while copies are too slow, or still getting quicker. Whatever the times, a move asks for only so many.
+// so writes are not frozen while copies are too slow, or still getting quicker. If a switch could succeed, a move asks for only so many.
 func (p *moveProgress) needsAnotherCopy(source cluster.ShardID, took time.Duration) bool {
 	quickest, known := p.quickest[source]
 	if isGaining := !known || took < quickest*9/10; isGaining {
@@ -106,6 +107,9 @@ func (p *moveProgress) needsAnotherCopy(source cluster.ShardID, took time.Durati
 	}
 	if took <= slowCopy {
 		return false
+	}
+	if took > widen.LongestFreeze { // No try could succeed, and each would hold up writes.
+		return true
 	}
 	p.stalled++
 	return p.stalled < mostStalled
@@ -274,8 +278,11 @@ func (h *Host) startErrand(d *driver, calls []widen.Call) {
 			}
 			d.cancelErrands(func(other *errand) bool { return other == e })
 			catchesUp := calls[0].Action == widen.Copy && calls[0].Entry.From.Before == widen.EndOfTime
-			if catchesUp && progress.needsAnotherCopy(calls[0].Shard, time.Since(began)) {
+			if took := time.Since(began); catchesUp && progress.needsAnotherCopy(calls[0].Shard, took) {
 				results[0].Pending = true
+				if took > widen.FreezeTimeout {
+					h.noteWait(calls[0].Move.To.Metric, fmt.Sprintf("shard %d took %v to copy its latest writes", calls[0].Shard, took.Round(time.Second)))
+				}
 			}
 			for i, c := range calls {
 				d.Done(c, results[i])

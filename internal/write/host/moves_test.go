@@ -83,6 +83,13 @@ func TestCatchUpsEndWhateverTheyTake(t *testing.T) {
 	}
 }
 
+func TestWritesAreNotFrozenForACopyThatCannotEndInTime(t *testing.T) {
+	p := moveProgress{quickest: map[cluster.ShardID]time.Duration{}}
+	for range 100 {
+		require.True(t, p.needsAnotherCopy(1, widen.LongestFreeze+time.Second))
+	}
+}
+
 // In each round another source is slow, so no round is quick on all of them.
 func TestCatchUpsEndThoughSomeSourceIsAlwaysSlow(t *testing.T) {
 	const sources = 16

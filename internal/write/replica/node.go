@@ -133,7 +133,7 @@ func (n *Node) SetMap(m *cluster.Map) {
 	n.now = n.env.Now()
 	n.m = m
 	n.noteWriteOffs()
-	large := m.Large()
+	large := m.TeamsShareAPrimary()
 	for i := range m.Shards {
 		id, want := cluster.ShardID(i), &m.Shards[i]
 		if n.find(id) != nil || want.Involves(n.id) || want.View.Dropped.Has(n.id) {

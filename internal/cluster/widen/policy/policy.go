@@ -26,9 +26,13 @@ const (
 	// A new cell gets cellPercent of a mean node's series, and a part is too large at twice that. So a metric must double to move
 	// again. Smaller cells balance better, but a query of the whole metric asks them all.
 	cellPercent = 40
-	// Such cells can be too coarse for package assign, as when ten of them lie on eight teams. If it leaves a node above
-	// heavyPercent, that node's parts above coarsePercent are divided into cells of finePercent.
+	// Such cells can be too coarse for package assign, as when ten of them lie on eight teams with little else to even those out.
+	// If it then leaves a node above heavyPercent, that node's parts above coarsePercent are divided into cells of finePercent.
 	heavyPercent, coarsePercent, finePercent = 135, 35, 20
+
+	// However large the nodes, a part is too large at mostPart, and a new cell gets at most mostCell. One core copies a source, and
+	// must outrun its writes, so a part that has grown much further could no longer move.
+	mostPart, mostCell = 4_000_000, 1_500_000
 
 	// A part is too hot if its reads take hotPart times the CPU of a median node. Until then readers are enough, since each of a
 	// shard's eight holders takes well under one median. They also cost far less than a move, which would come at the peak.
@@ -96,17 +100,21 @@ func (f *Fleet) Nodes() (count int) {
 	return count
 }
 
-// nodeSeries returns the series of a mean node, copies included.
-func (f *Fleet) nodeSeries() int64 {
-	var total int64
+// series returns the live series of all shards.
+func (f *Fleet) series() (total int64) {
 	for _, series := range f.Loads {
 		total += series
 	}
-	return total * int64(f.Map.Copies) / int64(max(f.Nodes(), 1))
+	return total
+}
+
+// nodeSeries returns the series of a mean node, copies included.
+func (f *Fleet) nodeSeries() int64 {
+	return f.series() * int64(f.Map.Copies) / int64(max(f.Nodes(), 1))
 }
 
 func (f *Fleet) cellSeries() int64 {
-	return max(f.nodeSeries()*cellPercent/100, LeastPart/2)
+	return min(max(f.nodeSeries()*cellPercent/100, LeastPart/2), mostCell)
 }
 
 // medianCPU returns false if too few nodes have reported, or so many are behind that a copy would only add to an overload.
@@ -157,7 +165,11 @@ func Outgrown(f *Fleet) []Need {
 		return nil
 	}
 	nodeSeries := f.nodeSeries()
-	heavy := f.heavyNodes(nodeSeries)
+	parts := f.parts()
+	var heavy map[cluster.ID]bool
+	if f.isMostlyCoarse(parts, nodeSeries) {
+		heavy = f.heavyNodes(nodeSeries)
+	}
 	medianCPU, knowsCPU := f.medianCPU()
 	worst := map[string]Need{}
 	consider := func(n Need) {
@@ -165,7 +177,7 @@ func Outgrown(f *Fleet) []Need {
 			worst[n.Metric] = n
 		}
 	}
-	for _, p := range f.parts() {
+	for _, p := range parts {
 		onHeavyNode := slices.ContainsFunc(f.Map.Shards[p.Shard].Replicas, func(id cluster.ID) bool { return heavy[id] })
 		consider(sizeNeed(p, nodeSeries, onHeavyNode))
 		hasRoomToCool := 100*f.Map.Directory().SpreadOf(p.Metric) < gainPercent*min(f.Nodes(), mostHotCells)
@@ -188,6 +200,18 @@ func (n Need) outranks(other Need) bool {
 		return other.Hot
 	}
 	return n.excess > other.excess
+}
+
+// isMostlyCoarse reports whether most series are in parts above coarsePercent. Otherwise package assign has enough small shards
+// to even the nodes out, and a heavy node is one that it has yet to relieve, or has filled because its shards are seldom read.
+func (f *Fleet) isMostlyCoarse(parts []Part, nodeSeries int64) bool {
+	var coarse int64
+	for _, p := range parts {
+		if 100*p.Series > coarsePercent*nodeSeries {
+			coarse += p.Series
+		}
+	}
+	return 2*coarse > f.series()
 }
 
 // heavyNodes returns those that have far more series than the mean, and give no shard away.
@@ -214,7 +238,7 @@ func sizeNeed(p Part, nodeSeries int64, onHeavyNode bool) Need {
 		limit = max(nodeSeries*coarsePercent/100, LeastPart)
 		n.cellSeries = max(nodeSeries*finePercent/100, LeastPart/2)
 	}
-	n.excess = float64(p.Series) / float64(limit)
+	n.excess = float64(p.Series) / float64(min(limit, mostPart))
 	if n.excess > 1 {
 		n.Why = fmt.Sprintf("it has %d series on shard %d, and a mean node has %d in all", p.Series, p.Shard, nodeSeries)
 	}

@@ -68,6 +68,38 @@ func TestAClusterThatHasGrownIsAsGoodAsOneMadeAtItsSize(t *testing.T) {
 	}
 }
 
+func TestAHeavyNodeDividesNoMetricWhileSmallShardsCanEvenItOut(t *testing.T) {
+	f := newWorld(t, placement.Default(), 24).fleet()
+	node := f.Map.Shards[0].Replicas[0]
+	for i, s := range f.Map.Shards {
+		f.Loads[i] = 1000
+		if slices.Contains(s.Replicas, node) {
+			f.Loads[i] = 2000
+		}
+	}
+	shard := f.Map.ShardsFor(cluster.Whole("m"))[0]
+	f.Map.Shards[shard].Replicas = f.Map.Shards[0].Replicas
+	f.Loads[shard] = 80_000 // half of a mean node
+	f.Parts = []policy.Part{{Metric: "m", Shard: shard, Series: f.Loads[shard]}}
+	require.Empty(t, policy.Outgrown(f))
+}
+
+// The nodes are so large that the part is a small share of one.
+func TestAMetricIsWidenedWhileItsPartsCanStillMove(t *testing.T) {
+	f := newWorld(t, placement.Default(), 24).fleet()
+	for i := range f.Loads {
+		f.Loads[i] = 300_000
+	}
+	f.Parts = []policy.Part{{Metric: "m", Shard: f.Map.ShardsFor(cluster.Whole("m"))[0], Series: 3_000_000}}
+	require.Empty(t, policy.Outgrown(f))
+	f.Parts[0].Series = 4_100_000
+	needs := policy.Outgrown(f)
+	require.Len(t, needs, 1)
+	plan, err := policy.Propose(f, needs[0], policy.Census{Sources: []policy.Source{{Job: 1, Series: 4 * 4_100_000}}, LargestPart: 4_100_000})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(plan.Move.To.Shards), 11, "cells of 1.5 million")
+}
+
 func TestNothingMovesWhereEveryNodeHoldsEverything(t *testing.T) {
 	w := newWorld(t, placement.Default(), 3)
 	w.addSource("huge", "state", "exporter", 600_000, 0)

@@ -181,7 +181,10 @@ func (p *placer) place(cells []int64) ([]cluster.ShardID, error) {
 
 // best returns the index of the free shard that takes a cell with the least imbalance, or -1. The metric's own series count
 // twice, since its reads come to all its cells at once. So do the shard's, since they will not be parted from the cell.
+// A news shard comes last, because every query waits for its nodes.
 func (p *placer) best(size cluster.Size) int {
+	const lastChoice = 1 << 40
+	news := placement.NewsShards[cluster.ShardID](p.Map.Layout)
 	best, bestCost := -1, int64(0)
 	for i, id := range p.free {
 		replicas := p.Map.Shards[id].Replicas
@@ -190,6 +193,9 @@ func (p *placer) best(size cluster.Size) int {
 			n := p.nodes[node]
 			cost += n.load + n.cells
 			hasRoom = hasRoom && n.hasRoom(size)
+		}
+		if slices.Contains(news[:], id) && p.Map.Large() {
+			cost += lastChoice
 		}
 		if hasRoom && (best < 0 || cost < bestCost) {
 			best, bestCost = i, cost

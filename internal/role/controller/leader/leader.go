@@ -39,6 +39,7 @@ type Config struct {
 	Self cluster.Member
 	// ExpectNodes and Layout matter only to a new cluster, which is not founded before that many nodes have joined.
 	ExpectNodes int
+	FitsSpread  bool // no operator has chosen the Layout's spread
 	Layout      placement.Layout
 	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	RebuildAfter time.Duration
@@ -74,6 +75,7 @@ type Leader struct {
 	commits   commits
 	loads     []int64
 	trend     assign.Trend
+	heat      assign.LastingHeat
 	forecast  forecast
 	widening  widening
 	hearing   hearing

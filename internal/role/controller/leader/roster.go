@@ -11,6 +11,11 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
+// This file turns heartbeats into the map's list of members, and into the reports by which package assign places shards. A silent
+// node passes three stages. After DownAfter it is marked down. After awayAfter it is away, and another replica warms its
+// summaries. After Config.RebuildAfter it is lost, and its replicas are rebuilt elsewhere. Silence counts only while a leader was
+// listening.
+
 const (
 	// awayAfter is how long a node is down before a third replica warms its summaries. A restart takes less.
 	awayAfter = 20 * time.Second
@@ -30,27 +35,33 @@ const (
 	timeoutPerStart = 50 * time.Millisecond
 )
 
-func (l *Leader) newcomers(now time.Time) (n int) {
-	for _, s := range l.sessions {
+// newcomers returns the nodes that wait for a cluster.
+func (l *Leader) newcomers(now time.Time) map[cluster.ID]cluster.Member {
+	nodes := map[cluster.ID]cluster.Member{}
+	for id, s := range l.sessions {
 		if s.member.Role == cluster.Node && s.fresh(now) && s.have.Cluster == "" {
-			n++
+			nodes[id] = s.member
 		}
 	}
-	return n
+	return nodes
 }
 
 // found returns the start of a new cluster's map, or nil while too few nodes have joined. The first floor is for good, and any
 // controller may have the flag that sets it, so it listens for each for a while.
 func (l *Leader) found(now time.Time, seats []cluster.ID) *cluster.Map {
 	unheard := slices.ContainsFunc(seats, func(id cluster.ID) bool { return !l.sessions[id].fresh(now) })
-	if l.newcomers(now) < l.cfg.ExpectNodes || (unheard && now.Sub(l.began) < listenFirst) {
+	if len(l.newcomers(now)) < l.cfg.ExpectNodes || (unheard && now.Sub(l.began) < listenFirst) {
 		return nil
 	}
 	l.hearing.settled = true
 	l.hearing.heard = true
 	l.hearing.upheld = true
 	l.hearing.sure = true
-	return &cluster.Map{Cluster: fmt.Sprintf("%016x", l.cfg.Random()), Layout: l.cfg.Layout, Members: map[cluster.ID]cluster.Member{}}
+	layout := l.cfg.Layout
+	if founders := l.newcomers(now); l.cfg.FitsSpread && cluster.Dense(founders) {
+		layout = layout.ForDense(len(founders))
+	}
+	return &cluster.Map{Cluster: fmt.Sprintf("%016x", l.cfg.Random()), Layout: layout, Members: map[cluster.ID]cluster.Member{}}
 }
 
 // silence returns for how long this leader has listened for a member in vain.
@@ -169,7 +180,7 @@ func (l *Leader) remove(m *cluster.Map, id cluster.ID) {
 	delete(l.sessions, id)
 }
 
-// remember returns the latest of a list, and one more.
+// remember returns a copy of list with one more item. It drops the oldest beyond maxDeparted.
 func remember[T any](list []T, more T) []T {
 	return append(slices.Clone(list[max(len(list)-maxDeparted+1, 0):]), more)
 }
@@ -270,6 +281,7 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 			r.Loads[i] = max(series, 0)
 		}
 		l.trend.Smooth(r.Loads, now)
+		r.Filling = l.trend.Filling()
 	}
 	r.Capacities = l.capacities()
 	r.Efforts = map[cluster.ID]cluster.Effort{}
@@ -281,6 +293,10 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 		if s.effort != nil {
 			r.Efforts[id] = *s.effort
 		}
+	}
+	if r.Loads != nil {
+		r.Heat = l.heat.Follow(m, r.Efforts, now)
+		r.HeatLasts = l.heat.Lasts()
 	}
 	return r
 }

@@ -75,7 +75,7 @@ func (l *Leader) note(now time.Time) string {
 	case l.exam.of != nil:
 		return "the controller is adopting a newer map or plan from a member"
 	case l.state.Map == nil:
-		return fmt.Sprintf("the cluster starts once %d nodes have joined (the controller's --nodes), and %d have", l.cfg.ExpectNodes, l.newcomers(now))
+		return fmt.Sprintf("the cluster starts once %d nodes have joined (the controller's --nodes), and %d have", l.cfg.ExpectNodes, len(l.newcomers(now)))
 	case !l.hearing.heard:
 		return "the controller is waiting to hear from the nodes"
 	case l.holdsFloor(l.state.Map):
