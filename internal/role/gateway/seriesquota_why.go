@@ -69,6 +69,8 @@ func whyRefused(cause limit.Cause, quota limit.Quota, m refusedMetric) string {
 		return fmt.Sprintf("the tenant has used all the headroom above its quota of %d series, so %s can have no more", quota.Series, metric)
 	case limit.TooManyLive:
 		return fmt.Sprintf("the tenant has had three times its quota of %d series within 15m, so %s can have no more", quota.Series, metric)
+	case limit.CameBack:
+		return fmt.Sprintf("series that had ended have just taken the tenant past the headroom above its quota of %d series, and %s has grown", quota.Series, metric)
 	case limit.MetricFull:
 		return fmt.Sprintf("%s is at the tenant's limit of %d series for each metric", metric, quota.SeriesPerMetric)
 	case limit.NeverGotIn:

@@ -129,7 +129,7 @@ func (l *ledger) count(ctx context.Context, rest time.Duration, quota Quota, ter
 // settleLocked takes out of uncounted the series that a count has found, and those that can no longer arrive. It adds the rest to the count.
 func (l *ledger) settleLocked(count Count, live []Key) tally {
 	// The tenant had the fewest series if all that ended did so before any of the admitted ones began.
-	t := tally{sizes: count.Sizes, live: count.Live, lives: count.Lives, least: sumOf(count.Sizes) - int64(len(live))}
+	t := tally{sizes: count.Sizes, live: count.Live, least: sumOf(count.Sizes) - int64(len(live))}
 	l.late.observe(count)
 	landed, uncounted := map[Key]time.Time{}, map[Key]admission{}
 	for key, at := range l.landed {
@@ -149,7 +149,6 @@ func (l *ledger) settleLocked(count Count, live []Key) tally {
 		default:
 			uncounted[key] = a
 			t.sizes[a.metric]++
-			t.lives[a.metric]++
 			t.live++
 		}
 	}

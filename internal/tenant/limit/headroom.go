@@ -19,8 +19,11 @@ import (
 const (
 	// HeadroomLasts is how long a tenant may stay above its quota.
 	HeadroomLasts = 15 * time.Minute
-	// livePerQuota bounds the series that have not retired, ended ones included. It holds only for late series and runaways.
+	// livePerQuota bounds the series that have not retired, ended ones included. It holds only for late series.
 	livePerQuota = 3
+	// floodedFor is how long the metrics that grew get no new series, after ended ones have come back and passed the ceiling.
+	// A target that stays away for longer finds its series retired, so they must ask again.
+	floodedFor = 2 * time.Minute
 	// A metric has grown if it has gained at least one in grownPart of what the metric that gained most has.
 	grownPart = 4
 	// savedMetrics bounds each list of a saved Standing.
@@ -43,7 +46,8 @@ const (
 	AtTwice     Cause = "twice"      // the tenant has twice its quota, and the metric has grown
 	Overdue     Cause = "overdue"    // the tenant has been above its quota for HeadroomLasts, and the metric has grown
 	AtCeiling   Cause = "ceiling"    // the other metrics have used their quarter
-	TooManyLive Cause = "live"       // the tenant, or the metrics that grew, have livePerQuota times the quota, with the series that have ended
+	TooManyLive Cause = "live"       // the series is late, and the tenant had livePerQuota times the quota, with the series that have ended
+	CameBack    Cause = "came_back"  // see floodedFor
 	MetricFull  Cause = "per_metric" // the metric has Quota.SeriesPerMetric
 	NeverGotIn  Cause = "marker"     // it has only a stale marker, and follows other refusals
 )
@@ -80,14 +84,14 @@ type headroom struct {
 	others int64            // of sizes outside Grown, while the tenant is at its bound
 	live   int64            // total, and the series that have ended within the last 15 minutes
 
-	grownLive int64 // the part of live that is in Grown
+	counted   int64     // total at the last count
+	floodedAt time.Time // see floodedFor
 }
 
 // A tally is a count of a tenant's series, as headroom takes it.
 type tally struct {
 	sizes map[Metric]int64
 	live  int64
-	lives map[Metric]int64 // live, by metric
 	// least is the fewest series that the tenant can have had since the count before.
 	least int64
 }
@@ -99,6 +103,10 @@ func (h *headroom) observe(t tally, quota Quota, now time.Time) {
 	h.sizes = t.sizes
 	h.live = t.live
 	h.total = sumOf(t.sizes)
+	if !isNewQuota && previous != nil && t.least > h.counted && h.total > 2*h.Quota+h.Quota/4 {
+		h.floodedAt = now
+	}
+	h.counted = h.total
 
 	switch {
 	case h.total <= h.Quota:
@@ -120,10 +128,6 @@ func (h *headroom) observe(t tally, quota Quota, now time.Time) {
 		if isNewQuota { // Otherwise each restart that loses the Standing would add a quarter.
 			h.OthersLimit -= h.total - h.bound()
 		}
-	}
-	h.grownLive = 0
-	for m := range h.Grown {
-		h.grownLive += t.lives[m]
 	}
 }
 
@@ -149,6 +153,7 @@ func (h *headroom) setQuota(quota Quota) (isNew bool) {
 	h.Quota = series
 	h.setAboveSince(time.Time{})
 	h.ReachedAt = time.Time{}
+	h.floodedAt = time.Time{}
 	return true
 }
 
@@ -218,8 +223,8 @@ func (h *headroom) refusal(m Metric, isComputed bool, fewer int64, now time.Time
 		return MetricFull
 	case h.total-fewer < h.bound():
 		// Series that have ended can come back unasked. So a runaway whose target fails every other scrape would gain with each.
-		if hasGrown && h.refusedWithin(HeadroomLasts, now) && h.grownLive-fewer >= livePerQuota*h.Quota {
-			return TooManyLive
+		if hasGrown && now.Sub(h.floodedAt) < floodedFor {
+			return CameBack
 		}
 		return ""
 	case !hasGrown && h.others-fewer >= h.OthersLimit:
@@ -255,9 +260,7 @@ func (h *headroom) add(m Metric, isComputed bool, now time.Time) {
 	h.sizes[m]++
 	h.total++
 	h.live++
-	if h.Grown[m] {
-		h.grownLive++
-	} else {
+	if !h.Grown[m] {
 		h.others++
 	}
 	if h.total >= h.bound() && !h.isAtBound() {
@@ -265,8 +268,8 @@ func (h *headroom) add(m Metric, isComputed bool, now time.Time) {
 	}
 }
 
-// noteRefusal takes a refusal for good. Only one at the bound moves RefusedAt. Otherwise TooManyLive would renew itself for ever
-// in a tenant whose series are short-lived.
+// noteRefusal takes a refusal for good. Only one at the bound moves RefusedAt. Otherwise a tenant whose series are short-lived
+// would stay blamed for ever.
 func (h *headroom) noteRefusal(now time.Time) {
 	h.lostAt = now
 	if h.isAtBound() {

@@ -18,15 +18,14 @@ func errorOfLosses(lost int) error {
 	return fmt.Errorf("%d new series get 400", lost)
 }
 
-func TestKnownTheRollbackOfATenantsMainMetricLosesSeries(t *testing.T) {
+// Until the old series fail to come back, a rollback looks like one more failed scrape.
+func TestKnownTheRollbackOfAFlappingRunawayWaitsForTwoMinutes(t *testing.T) {
 	inWorld(t, 100, func(w *world) {
-		good, bad := samplesOf("m", 0, 80), samplesOf("m", 1000, 500)
-		require.Zero(t, w.keep(time.Minute, good))
-		w.write(markers(good))
-		require.Equal(t, 300, w.keep(2*time.Minute, bad))
-		w.write(markers(bad))
-		require.Zero(t, w.active())
-		knownbug.Open(w.t, "rollback-meets-three-quotas", errorOfLosses(w.write(samplesOf("m", 2000, 80))))
+		w.flap(samplesOf("m", 1000, 2000), 4)
+		rollback := samplesOf("m", 0, 80)
+		lost := w.write(rollback)
+		require.Zero(t, w.keep(floodedFor, rollback))
+		knownbug.Open(w.t, "rollback-after-flapping", errorOfLosses(lost))
 	})
 }
 

@@ -193,18 +193,42 @@ func TestRulesShareTheQuarterUnlessTheyAreTheRunaway(t *testing.T) {
 	})
 }
 
-func TestARunawayWhoseTargetFlapsStopsAtThreeTimesTheQuota(t *testing.T) {
+// flap sends series in a new order each time, and their stale markers at every other scrape.
+func (w *world) flap(series []sample, times int) {
+	for range times {
+		w.rng.Shuffle(len(series), func(i, j int) { series[i], series[j] = series[j], series[i] })
+		w.keep(scrapeEvery, series)
+		w.keep(scrapeEvery, markers(series))
+	}
+}
+
+func TestARunawayWhoseTargetFlapsGainsOnlyOnce(t *testing.T) {
 	inWorld(t, 100, func(w *world) {
 		runaway := samplesOf("runaway", 0, 2000)
-		for range 10 {
-			w.rng.Shuffle(len(runaway), func(i, j int) { runaway[i], runaway[j] = runaway[j], runaway[i] })
-			w.keep(scrapeEvery, runaway)
-			w.keep(scrapeEvery, markers(runaway))
-		}
-		require.LessOrEqual(t, len(w.series), 300)
+		w.flap(runaway, 60)
+		require.LessOrEqual(t, len(w.series), 400)
 		w.write(runaway)
 		require.Zero(t, w.write(samplesOf("service", 0, 25)))
 	})
+}
+
+func TestTheRollbackOfATenantsMainMetricLosesNothing(t *testing.T) {
+	for _, quotaComesLate := range []bool{false, true} {
+		inWorld(t, 100, func(w *world) {
+			good, bad := samplesOf("m", 0, 80), samplesOf("m", 1000, 500)
+			require.Zero(t, w.keep(time.Minute, good))
+			w.write(markers(good))
+			if quotaComesLate {
+				w.change(func() { w.quota.Series = 1000 })
+				require.Zero(t, w.keep(time.Minute, bad[:400]))
+				w.change(func() { w.quota.Series = 100 })
+			}
+			require.Positive(t, w.keep(time.Minute, bad))
+			w.write(markers(bad))
+			require.Zero(t, w.active())
+			require.Zero(t, w.write(samplesOf("m", 2000, 80)))
+		})
+	}
 }
 
 func TestShortLivedSeriesAreFreeAgain15MinutesAfterARefusal(t *testing.T) {

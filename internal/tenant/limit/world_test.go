@@ -215,14 +215,13 @@ func (w *world) Count(ctx context.Context, _ tenant.ID, keys []Key) (Count, []Ke
 	defer w.travel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	count := Count{Sizes: map[Metric]int64{}, Lives: map[Metric]int64{}, Resident: int64(len(w.series))}
+	count := Count{Sizes: map[Metric]int64{}, Resident: int64(len(w.series))}
 	for _, s := range w.series {
 		if s.isActive() {
 			count.Sizes[MetricOf(s.metric)]++
 		}
 		if time.Since(s.newest) <= 15*time.Minute {
 			count.Live++
-			count.Lives[MetricOf(s.metric)]++
 		}
 	}
 	return count, w.liveLocked(keys), nil

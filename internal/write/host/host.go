@@ -210,6 +210,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Receive(frameMethod, h.receive)
 	cfg.Server.Watch(frameMethod, h.watch)
 	cfg.Server.Receive(refusalsMethod, h.hearRefusals)
+	cfg.Server.Receive(ceilingMethod, h.hearCeiling)
 	cfg.Server.Receive(shortMethod, func(id []byte) { h.capacity.noteShort(cluster.ID(id), h.now()) })
 	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod, loadMethod} {
 		cfg.Server.Accept(m, func(req []byte, answer func([]byte, error)) { h.write(req, m == batch.PhasedMethod, answer) })

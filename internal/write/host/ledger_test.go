@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/quota"
 )
 
 func TestARestartGivesARunawayNoMoreRoom(t *testing.T) {
@@ -51,7 +52,7 @@ func TestATickBeforeAFloodIsAppliedGivesItNoMoreRoom(t *testing.T) {
 		for i := range offered {
 			b.Float(b.Define(series(i)), now, 1)
 		}
-		logged, _, room = l.vet(sh.Shard, b.Append(nil), batch.Outline{Defines: offered})
+		logged, _, room = l.vet(sh.Shard, b.Append(nil), batch.Outline{Defines: offered}, quota.Ceiling{})
 		var kept batch.Batch
 		require.NoError(t, kept.Decode(logged))
 		return len(kept.Defines)
@@ -61,7 +62,7 @@ func TestATickBeforeAFloodIsAppliedGivesItNoMoreRoom(t *testing.T) {
 	l.tick()
 	var oneMore batch.Builder
 	oneMore.Float(oneMore.Define(series(offered)), now, 1)
-	_, cut, _ := l.vet(sh.Shard, oneMore.Append(nil), batch.Outline{Defines: 1})
+	_, cut, _ := l.vet(sh.Shard, oneMore.Append(nil), batch.Outline{Defines: 1}, quota.Ceiling{})
 	require.NotNil(t, cut, "a small request is judged too")
 	counter.during(room, func() { sh.Entry(logged) })
 	l.tick()

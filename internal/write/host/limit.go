@@ -35,6 +35,7 @@ type seriesLimit struct {
 	cullEvery atomic.Int64 // how often to look for series that have ended, or 0 while they take little room
 	refusal   atomic.Pointer[refusal]
 	refused   prometheus.Counter
+	peers     peerCeilings
 	toldAt    time.Time // see tellRefusals
 
 	// mu is taken under a shard's lock and under Host.mu, so its holder must wait for neither.
@@ -119,6 +120,12 @@ func (l *seriesLimit) save() []byte {
 	return l.ledger.Save(time.Now())
 }
 
+func (l *seriesLimit) ceiling() quota.Ceiling {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ledger.Ceiling(1)
+}
+
 func (l *seriesLimit) tell() []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -132,13 +139,15 @@ func (l *seriesLimit) hear(message []byte) error {
 }
 
 // vet returns a checked entry as it may be logged, and if anything was cut from it, how. The caller must release the reservation.
-func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline) ([]byte, *batch.Cut, *reservation) {
+func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline, backups quota.Ceiling) ([]byte, *batch.Cut, *reservation) {
 	if outline.Defines == 0 || l.max.Load() == 0 {
 		return entry, nil, nil
 	}
 	l.measureIfGrown()
-	if r := l.reserveUnchecked(int64(outline.Defines + outline.LabelBytes/store.WeightBytes)); r != nil {
-		return entry, nil, r
+	if backups == (quota.Ceiling{}) {
+		if r := l.reserveUnchecked(int64(outline.Defines + outline.LabelBytes/store.WeightBytes)); r != nil {
+			return entry, nil, r
+		}
 	}
 	var b batch.Batch
 	if err := b.Decode(entry); err != nil {
@@ -162,7 +171,7 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline) 
 	if len(fresh) == 0 {
 		return entry, nil, nil
 	}
-	refused, r := l.admit(b.Defines, fresh, b.Spans())
+	refused, r := l.admit(b.Defines, fresh, b.Spans(), backups)
 	if refused == nil {
 		return entry, nil, r
 	}
@@ -191,10 +200,10 @@ func hasLeft(sh *store.Shard, lset labels.Labels, pins []widen.Pin) bool {
 }
 
 // admit returns why each of the series is refused, or nil if none is. Only the fresh ones can be.
-func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.Span) (refused []batch.Cause, _ *reservation) {
+func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.Span, backups quota.Ceiling) (refused []batch.Cause, _ *reservation) {
 	asks := make([]quota.Ask, len(fresh))
 	for k, i := range fresh {
-		asks[k] = quota.Ask{Group: store.GroupOf(series[i]), Weight: store.Weight(series[i]), Span: spans[i]}
+		asks[k] = quota.Ask{Group: store.GroupOf(series[i]), Weight: store.Weight(series[i]), Span: spans[i], Backups: backups}
 	}
 	l.mu.Lock()
 	now := time.Now()

@@ -93,6 +93,7 @@ func (h *Host) HeldMemory() int64 {
 // followMemory belongs to the upkeep loop.
 func (h *Host) followMemory(usage store.Usage) {
 	h.series.measure(usage)
+	h.tellCeiling()
 	if h.series.isTight() {
 		h.unmapFiles(tightCollectEvery)
 	}

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/quota"
 )
 
 func TestRoomIsSharedByTenant(t *testing.T) {
@@ -35,7 +36,7 @@ func TestAFullNodeRefusesNoSeriesThatHasMovedAway(t *testing.T) {
 
 	l, _ := limitOf(2, source.Shard)
 	for name, isRefused := range map[string]bool{"third": true, "moved": false} {
-		_, cut, _ := l.vet(source.Shard, sampleEntry(name, now+1), batch.Outline{Defines: 1})
+		_, cut, _ := l.vet(source.Shard, sampleEntry(name, now+1), batch.Outline{Defines: 1}, quota.Ceiling{})
 		require.Equal(t, isRefused, cut != nil, name)
 	}
 }

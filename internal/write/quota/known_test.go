@@ -42,24 +42,6 @@ func TestKnownARunawayThatWasNeverRefusedDoublesAfterARestart(t *testing.T) {
 	})
 }
 
-// The churning tenant never has more than an eighth of the limit without a stale marker, so a quota of a sixteenth allows it.
-func TestKnownOneTenantsChurnLeavesAnotherOnlyTheReserve(t *testing.T) {
-	withNode(t, func(t *testing.T, n *node) {
-		churn := of("ci", "__tenant__/a/work")
-		n.culls = true
-		for first := 0; first < 3*limit; first += limit / 8 {
-			n.scrape(churn, first, first+limit/8)
-			n.end(churn, first, first+limit/8)
-		}
-		require.Zero(t, n.scrape(of("api", "__tenant__/b/small"), 0, limit/32))
-		var broken error
-		if refused := n.scrape(of("api", "__tenant__/b/large"), 0, limit/4); refused > 0 {
-			broken = fmt.Errorf("%d series are refused while %d count, with a limit of %d", refused, n.counted(), limit)
-		}
-		knownbug.Open(t, "churn-leaves-only-the-reserve", broken)
-	})
-}
-
 func TestKnownSeriesThatEndedJustBeforeARestartCountAgain(t *testing.T) {
 	withNode(t, func(t *testing.T, n *node) {
 		const size = limit * 7 / 8

@@ -6,7 +6,7 @@
 // part. So whatever keeps growing is soon refused, and the rest is not.
 //
 // Series that have ended do not count. They take memory until they retire, so the same rule holds once more for all series, at
-// a higher limit. Above that is a ceiling, which nothing passes. All three follow the node's memory: see Room.
+// a higher limit, in the tenants that churn. Above that is a ceiling, which nothing passes. All three follow the node's memory: see Room.
 //
 // The shards tell a Ledger of each change to their counts. No call looks at more groups than it is given, so whatever depends
 // on time or on the node's total is brought up to date when a group is next used. journal/series-counts.md has the reasons.
@@ -49,7 +49,7 @@ type Ledger struct {
 	first    int64       // the limit of the empty node, which stands for its memory in what is saved
 	total    store.Count // with the series that are admitted and not yet applied
 	groups   map[store.Group]*group
-	tenanted int // how many groups are not the default tenant's
+	tenants  map[uint32]store.Count // by store.Group.Tenant
 	reserves [measures]reserve
 	roomyAt  time.Time // when the node was last seen not to be full, by either measure
 	refusals map[key]refusal
@@ -68,7 +68,7 @@ type group struct {
 func New(limit int64) *Ledger {
 	return &Ledger{
 		room: FixedRoom(limit), limit: limit, first: limit,
-		groups: map[store.Group]*group{}, refusals: map[key]refusal{}, backlogs: [2]backlog{{}, {}},
+		groups: map[store.Group]*group{}, tenants: map[uint32]store.Count{}, refusals: map[key]refusal{}, backlogs: [2]backlog{{}, {}},
 	}
 }
 
@@ -153,6 +153,7 @@ func (l *Ledger) add(g *group, c store.Change, isInherited bool, now time.Time) 
 	wasEmpty := g.Count == store.Count{}
 	g.Count = g.Plus(c.Count, 1)
 	l.total = l.total.Plus(c.Count, 1)
+	l.addToTenant(c)
 	if isInherited {
 		g.inherit(c.Count)
 	} else {
@@ -171,10 +172,17 @@ func (l *Ledger) add(g *group, c store.Change, isInherited bool, now time.Time) 
 	switch isEmpty := g.Count == (store.Count{}); {
 	case wasEmpty && !isEmpty:
 		l.groups[c.Group] = g
-		l.tenanted += int(min(c.Group.Tenant(), 1))
 	case isEmpty && !wasEmpty:
 		delete(l.groups, c.Group)
-		l.tenanted -= int(min(c.Group.Tenant(), 1))
+	}
+}
+
+func (l *Ledger) addToTenant(c store.Change) {
+	id := c.Group.Tenant()
+	count := l.tenants[id].Plus(c.Count, 1)
+	l.tenants[id] = count
+	if count == (store.Count{}) {
+		delete(l.tenants, id)
 	}
 }
 
@@ -183,6 +191,8 @@ type Ask struct {
 	Group  store.Group
 	Weight int64
 	Span   batch.Span
+	// Backups is the strictest answer of the other nodes that would store the series.
+	Backups Ceiling
 }
 
 // Reservation counts admitted series until their shard does.
@@ -227,7 +237,8 @@ func (l *Ledger) Release(reserved Reservation, now time.Time) {
 
 // judgeHistory is for a series that ended long ago. It gets none of the reserve, and leaves room for rollouts.
 func (l *Ledger) judgeHistory(ask Ask) batch.Cause {
-	if l.total.Resident+ask.Weight > min(l.room.Resident/4*3, l.room.Most) {
+	isFull := l.Ceiling(ask.Weight).Or(ask.Backups) != Ceiling{}
+	if isFull || l.total.Resident+ask.Weight > l.room.Resident/4*3 {
 		return batch.Crowded
 	}
 	return 0
@@ -238,6 +249,7 @@ func (l *Ledger) judge(ask Ask, g *group, now time.Time) (cause batch.Cause) {
 		switch {
 		case l.totalFor(m, ask, now)+ask.Weight <= l.limitOf(m):
 		case measured(g.Count, m)+ask.Weight <= g.allowance(m):
+		case m == resident && !l.isChurning(ask.Group.Tenant()):
 		case l.reserveHasRoom(m, ask, g, now):
 		case l.mayWait(m, ask, now):
 			cause = batch.Crowded
@@ -252,20 +264,11 @@ func (l *Ledger) judge(ask Ask, g *group, now time.Time) (cause batch.Cause) {
 	return l.judgeCeiling(ask, g, now)
 }
 
-// judgeCeiling is for a series that the limits allow. The last of the memory is kept for small groups, such as a new rule's result.
-func (l *Ledger) judgeCeiling(ask Ask, g *group, now time.Time) batch.Cause {
-	most := l.room.Most
-	if g.Resident > l.limit/notedPart {
-		most -= l.limit / familyPart
-	}
-	switch {
-	case l.total.Resident+ask.Weight <= most:
-		return 0
-	case l.total.Counted <= l.limit+l.limit/reservePart: // The rest is ended series and samples, which will leave.
-		return batch.Crowded
-	}
-	l.noteRefusal(counted, ask, g, now)
-	return batch.SeriesLimit
+// isChurning reports whether a tenant's ended series take more than their part. If no tenant's did, all would fit below
+// Room.Resident. So only such a tenant is held to that limit, and its churn costs the others nothing.
+func (l *Ledger) isChurning(tenant uint32) bool {
+	c := l.tenants[tenant]
+	return c.Resident-c.Counted > c.Counted/3+l.limit/fullPart
 }
 
 // allowance is the size that a group may have without the reserve.

@@ -241,7 +241,7 @@ func TestAWriteVisitsOnlyItsOwnGroupsHoweverManyTheNodeHas(t *testing.T) {
 	for _, groups := range []int{1000, 100_000} {
 		l, now := New(int64(groups)), time.Now()
 		ask := func(i int) Ask {
-			return Ask{store.GroupOf(of(fmt.Sprint(i), "x")(0)), 1, batch.Span{Oldest: now.UnixMilli(), Newest: now.UnixMilli()}}
+			return Ask{Group: store.GroupOf(of(fmt.Sprint(i), "x")(0)), Weight: 1, Span: batch.Span{Oldest: now.UnixMilli(), Newest: now.UnixMilli()}}
 		}
 		refusals := 0
 		for first := 0; first < 2*groups; first += asked { // through every threshold, and beyond the limit
@@ -273,7 +273,7 @@ func BenchmarkAdmitAtTheLimit(b *testing.B) {
 	for b.Loop() {
 		for i := range asks {
 			next += 7919
-			asks[i] = Ask{idOf(next % groups), 1, batch.Span{Oldest: now.UnixMilli(), Newest: now.UnixMilli()}}
+			asks[i] = Ask{Group: idOf(next % groups), Weight: 1, Span: batch.Span{Oldest: now.UnixMilli(), Newest: now.UnixMilli()}}
 		}
 		_, reserved := l.Admit(asks, now)
 		l.Release(reserved, now)

@@ -95,7 +95,7 @@ func (n *node) vet(r request) (admitted []labels.Labels, refused map[batch.Cause
 	span := batch.Span{Oldest: r.times[0].UnixMilli(), Newest: r.times[len(r.times)-1].UnixMilli(), Loaded: r.loaded}
 	for i := r.from; i < r.to; i++ {
 		if lset := r.src(i); n.sh.NeedsRoom(lset) {
-			asks = append(asks, Ask{store.GroupOf(lset), store.Weight(lset), span})
+			asks = append(asks, Ask{Group: store.GroupOf(lset), Weight: store.Weight(lset), Span: span})
 			fresh = append(fresh, lset)
 		} else {
 			admitted = append(admitted, lset)

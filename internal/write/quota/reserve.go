@@ -102,7 +102,7 @@ func (l *Ledger) hasUsedItsPart(measure int, family key, ask Ask) bool {
 	if family != tenantOf(ask.Group) {
 		return excess+ask.Weight > min(l.limit/familyPart, left)
 	}
-	isShared := l.tenanted > 0 || ask.Group.Tenant() != 0
+	isShared := l.total != l.tenants[0] || ask.Group.Tenant() != 0
 	return isShared && min(excess, used)+ask.Weight > left
 }
 

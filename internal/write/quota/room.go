@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -15,7 +16,9 @@ type Room struct {
 }
 
 // FixedRoom is the Room of a node whose memory is not measured.
-func FixedRoom(limit int64) Room { return Room{Counted: limit, Resident: 2 * limit, Most: 4 * limit} }
+func FixedRoom(limit int64) Room {
+	return Room{Counted: limit, Resident: 2 * limit, Most: math.MaxInt64}
+}
 
 // Shares of a node's memory, in percent.
 const (

@@ -1,0 +1,181 @@
+package operate
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+var floodFor = flag.Duration("flood-for", time.Minute, "how long each flood of BenchmarkFloods lasts")
+
+// A flood sends new series for as long as it runs, whatever is refused.
+type flood struct {
+	labelsOf func(i int) labels.Labels
+	perWrite int  // by default 2,000
+	ends     bool // each series has its stale marker at once
+	queries  bool // wide queries run meanwhile, and ask for summaries
+	small    bool // one node has half the memory of the others
+}
+
+func lone(i int) labels.Labels {
+	return labels.FromStrings("__name__", "flood", "job", "bad", "instance", strconv.Itoa(i))
+}
+
+func sibling(i int) labels.Labels {
+	return labels.FromStrings("__name__", "flood", "job", "bad", "instance", strconv.Itoa(i/16), "le", strconv.Itoa(i%16))
+}
+
+func withText(i, length int) labels.Labels {
+	return labels.FromStrings("__name__", "flood", "job", "bad", "instance", strconv.Itoa(i), "text", fmt.Sprintf("%0*d", length, i))
+}
+
+func floods() map[string]flood {
+	return map[string]flood{
+		"siblings":       {labelsOf: sibling},
+		"longest labels": {labelsOf: func(i int) labels.Labels { return withText(i, 4000) }, perWrite: 500},
+		"churn":          {labelsOf: func(i int) labels.Labels { return withText(i, 400) }, ends: true},
+		"queries":        {labelsOf: lone, queries: true},
+		"a smaller node": {labelsOf: func(i int) labels.Labels { return withText(i, 400) }, small: true},
+		"names and jobs": {labelsOf: func(i int) labels.Labels {
+			return labels.FromStrings("__name__", fmt.Sprint("flood", i), "job", strconv.Itoa(i))
+		}},
+		"pairs": {labelsOf: func(i int) labels.Labels {
+			return labels.NewBuilder(withText(i/2, 400)).Set("__replica__", strconv.Itoa(i%2)).Labels()
+		}},
+		// The mean is low when the costly ones begin, and they weigh the same.
+		"cheap, then costly": {labelsOf: func(i int) labels.Labels {
+			if i < 400_000 {
+				return sibling(i)
+			}
+			return labels.NewBuilder(withText(i, 400)).Set("job", strconv.Itoa(i)).Labels()
+		}},
+	}
+}
+
+// BenchmarkFloods tries to run nodes out of memory. It fails if one has more anonymous memory than its --memory, or if
+// a steady job loses a sample. Run it with -benchtime 1x.
+func BenchmarkFloods(b *testing.B) {
+	for name, f := range floods() {
+		b.Run(name, f.run)
+	}
+}
+
+func (f flood) run(b *testing.B) {
+	memory := []int64{512 << 20, 512 << 20, 512 << 20}
+	if f.small {
+		memory[2] /= 2
+	}
+	flags := map[string][]string{}
+	for i, bytes := range memory {
+		flags[fmt.Sprint("node-", i+1)] = []string{"--memory", fmt.Sprint(bytes)}
+	}
+	c := rig.Start(b, rig.Options{Flags: flags})
+	ctx, cancel := context.WithTimeout(b.Context(), *floodFor)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+
+	write := func(series []promql.Series) int {
+		client := c.Client
+		client.Acked = new(rig.Record) // One record would keep every series.
+		return client.TryWrite(series...).Code
+	}
+	var sent, steadyLost, answered atomic.Int64
+	for range 4 {
+		running.Go(func() {
+			for ctx.Err() == nil {
+				series := f.next(&sent)
+				for write(series) == http.StatusServiceUnavailable && ctx.Err() == nil {
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+		})
+	}
+	running.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			now := time.Now().UnixMilli()
+			var series []promql.Series
+			for i := range 200 {
+				series = append(series, rig.Series(fmt.Sprintf(`steady{job="api",id="%d"}`, i), now, now, 1, func(int) float64 { return 1 }))
+			}
+			if write(series) != http.StatusNoContent {
+				steadyLost.Add(1)
+			}
+		}
+	})
+	for i := 0; f.queries && i < 8; i++ {
+		running.Go(func() {
+			for round := 0; ctx.Err() == nil; round++ {
+				end := time.Now().Unix() / 15 * 15
+				form := url.Values{
+					"query": {fmt.Sprintf(`topk(3, max by (instance) (count_over_time(flood{instance=~".*%d%d"}[%dm])))`, i, round%3, 5+i)},
+					"start": {fmt.Sprint(end - 600)}, "end": {fmt.Sprint(end)}, "step": {"15"}, "timeout": {"20s"},
+				}
+				if c.Post("/api/v1/query_range", form).Code == http.StatusOK {
+					answered.Add(1)
+				}
+			}
+		})
+	}
+
+	var peak float64
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for i, n := range c.Nodes {
+			peak = max(peak, anonymousBytes(b, n.PID())/float64(memory[i]))
+		}
+	}
+	last := c.At(c.Nodes[2].HTTP)
+	b.ReportMetric(100*peak, "peak-%")
+	b.ReportMetric(100*last.Metric("tidemark_series_memory_bytes")/float64(memory[2]), "held-%")
+	b.ReportMetric(float64(sent.Load()), "offered")
+	b.ReportMetric(last.Metric("tidemark_store_live_series"), "live")
+	b.ReportMetric(last.Metric("tidemark_series_limit"), "limit")
+	b.ReportMetric(float64(answered.Load()), "answers")
+	if peak > 1 || steadyLost.Load() > 0 {
+		b.Errorf("a node took %.0f%% of its memory, and %d writes of the steady job failed", 100*peak, steadyLost.Load())
+	}
+}
+
+// next returns the series of one write.
+func (f flood) next(sent *atomic.Int64) (series []promql.Series) {
+	n := 2000
+	if f.perWrite > 0 {
+		n = f.perWrite
+	}
+	now, end := time.Now().UnixMilli(), int(sent.Add(int64(n)))
+	points := []promql.FPoint{{T: now, F: 1}}
+	if f.ends {
+		points = append(points, promql.FPoint{T: now + 1000, F: math.Float64frombits(value.StaleNaN)})
+	}
+	for i := end - n; i < end; i++ {
+		series = append(series, promql.Series{Metric: f.labelsOf(i), Floats: points})
+	}
+	return series
+}
+
+func anonymousBytes(b *testing.B, pid int) float64 {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	require.NoError(b, err, "the node has died")
+	found := regexp.MustCompile(`RssAnon:\s*(\d+) kB`).FindSubmatch(status)
+	require.NotNil(b, found, "the node has died")
+	kibibytes, err := strconv.ParseFloat(string(found[1]), 64)
+	require.NoError(b, err)
+	return kibibytes * 1024
+}

@@ -1,0 +1,140 @@
+package quota
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+)
+
+const gib = 1 << 30
+
+func TestTheLimitIsAThirdOfTheMemoryWhateverASeriesTakes(t *testing.T) {
+	m := Memory{Total: 26 * gib}
+	require.InEpsilon(t, m.Total/cluster.MemoryPerSeries, m.Room().Counted, 0.01, "an empty node")
+	for _, perSeries := range []int64{80, 200, 1500} {
+		fit := m.Total / 3 / perSeries
+		m.Series = store.SeriesMemory{Weight: fit / 2, Bytes: fit / 2 * perSeries}
+		require.InEpsilon(t, fit, m.Room().Counted, 0.1, "%d bytes", perSeries)
+		m.Series = store.SeriesMemory{Weight: fit, Bytes: fit * perSeries}
+		require.InEpsilon(t, fit, m.Room().Counted, 0.02, "%d bytes", perSeries)
+	}
+}
+
+func TestHeapThatNoCountKnowsLowersTheCeilingAtOnceAndTheLimitsIfItStays(t *testing.T) {
+	m := Memory{Total: 10 * gib, Series: store.SeriesMemory{Weight: 10_000_000, Bytes: 2 * gib}}
+	before := m.Room()
+	m.Collected(8 * gib)
+	require.True(t, m.IsTight())
+	require.Less(t, m.Room().Most, m.Series.Weight)
+	require.Equal(t, before.Counted, m.Room().Counted)
+
+	m.Collected(6 * gib)
+	m.Collected(6 * gib)
+	room := m.Room()
+	require.Less(t, room.Counted, m.Series.Weight)
+	require.Greater(t, room.Most, room.Resident+room.Counted/reservePart, "the reserve fits below the ceiling")
+}
+
+func TestSamplesLowerOnlyTheCeiling(t *testing.T) {
+	m := Memory{Total: 10 * gib, Series: store.SeriesMemory{Weight: 10_000_000, Bytes: 2 * gib}}
+	before := m.Room()
+	m.Flushable = 2 * gib
+	for range 3 {
+		m.Collected(4 * gib)
+	}
+	require.Equal(t, before.Counted, m.Room().Counted)
+	require.Equal(t, before.Resident, m.Room().Resident)
+	require.Less(t, m.Room().Most, before.Most)
+}
+
+// measuredRoom is about what Memory gives a node with indexes.
+var measuredRoom = Room{Counted: limit, Resident: limit * 3 / 2, Most: 2 * limit}
+
+func TestARolloutStopsAtTheCeilingAndLeavesRoomForSmallMetrics(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		n.ledger.SetRoom(measuredRoom)
+		const size = limit * 31 / 32
+		for range 5 {
+			require.Zero(t, n.scrape(of("api", "x"), 0, size))
+		}
+		refused := n.write(request{src: of("api", "x"), from: 0, to: 2 * size, times: ago(0)})
+		require.Positive(t, refused[batch.SeriesLimit])
+		require.EqualValues(t, measuredRoom.Most-limit/familyPart, n.live())
+		require.Zero(t, n.scrape(of("rules", "y"), 0, limit/notedPart))
+	})
+}
+
+func TestAtTheCeilingASeriesWaitsIfRoomWillCome(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		require.Zero(t, n.scrape(of("api", "x"), 0, limit/2))
+		n.ledger.SetRoom(Room{Counted: limit, Resident: 2 * limit, Most: limit / 2})
+		more := request{src: of("api", "y"), from: 0, to: 100, times: ago(0)}
+		require.Equal(t, map[batch.Cause]int{batch.Crowded: 100}, n.write(more))
+		n.ledger.SetRoom(measuredRoom)
+		require.Empty(t, n.write(more))
+	})
+}
+
+func TestALimitThatFallsStopsOnlyWhatGrows(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		n.ledger.SetRoom(FixedRoom(4 * limit))
+		for size := 200; size <= limit; size += 200 {
+			require.Zero(t, n.scrape(of("api", "x"), 0, 400))
+			require.Zero(t, n.scrape(of("bad", "y"), 0, size))
+		}
+		n.ledger.SetRoom(FixedRoom(limit))
+		n.scrape(of("bad", "y"), 0, 2*limit)
+		require.Equal(t, 400+limit+limit/groupPart, n.live())
+		require.Zero(t, n.scrape(of("api", "x"), 0, 800), "a rollout")
+		require.Zero(t, n.scrape(of("newcomer", "z"), 0, limit/32))
+	})
+}
+
+// The churning tenant never has more than an eighth of the limit without a stale marker, so a quota of a sixteenth allows it.
+func TestOneTenantsChurnCostsAnotherNoSeries(t *testing.T) {
+	for _, room := range []Room{FixedRoom(limit), measuredRoom} {
+		withNode(t, func(t *testing.T, n *node) {
+			n.ledger.SetRoom(room)
+			n.culls = true
+			churned := 0
+			churn := func() {
+				n.scrape(of("ci", "__tenant__/a/work"), churned, churned+limit/8)
+				n.end(of("ci", "__tenant__/a/work"), churned, churned+limit/8)
+				churned += limit / 8
+			}
+			for range 24 {
+				churn()
+			}
+			require.Zero(t, n.scrape(of("api", "__tenant__/b/small"), 0, limit/32))
+			require.Zero(t, n.scrape(of("api", "__tenant__/b/large"), 0, limit/4))
+
+			began := time.Now()
+			for waits := true; waits; churn() {
+				refused := n.write(request{src: of("api", "__tenant__/b/larger"), from: 0, to: limit / 2, times: ago(0)})
+				require.Zero(t, refused[batch.SeriesLimit])
+				require.LessOrEqual(t, int64(n.live()), room.Most)
+				require.Less(t, time.Since(began), 4*time.Minute)
+				waits = refused[batch.Crowded] > 0
+			}
+		})
+	}
+}
+
+func FuzzReadCeiling(f *testing.F) {
+	f.Add(Ceiling{Large: batch.SeriesLimit, Small: batch.Crowded}.Append(nil, "node-1"))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		node, c, err := ReadCeiling(message)
+		if err != nil {
+			return
+		}
+		again, same, err := ReadCeiling(c.Append(nil, node))
+		require.NoError(t, err)
+		require.Equal(t, node, again)
+		require.Equal(t, c, same)
+	})
+}
