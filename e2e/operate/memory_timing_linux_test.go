@@ -31,6 +31,7 @@ type flood struct {
 	perWrite int  // by default 2,000
 	ends     bool // each series has its stale marker at once
 	queries  bool // wide queries run meanwhile, and ask for summaries
+	restarts bool // one node is killed after two thirds of the time
 	small    bool // one node has half the memory of the others
 }
 
@@ -51,6 +52,7 @@ func floods() map[string]flood {
 		"siblings":       {labelsOf: sibling},
 		"longest labels": {labelsOf: func(i int) labels.Labels { return withText(i, 4000) }, perWrite: 500},
 		"churn":          {labelsOf: func(i int) labels.Labels { return withText(i, 400) }, ends: true},
+		"all at once":    {labelsOf: func(i int) labels.Labels { return withText(i, 100) }, ends: true, queries: true, restarts: true},
 		"queries":        {labelsOf: lone, queries: true},
 		"a smaller node": {labelsOf: func(i int) labels.Labels { return withText(i, 400) }, small: true},
 		"names and jobs": {labelsOf: func(i int) labels.Labels {
@@ -115,7 +117,11 @@ func (f flood) run(b *testing.B) {
 			for i := range 200 {
 				series = append(series, rig.Series(fmt.Sprintf(`steady{job="api",id="%d"}`, i), now, now, 1, func(int) float64 { return 1 }))
 			}
-			if write(series) != http.StatusNoContent {
+			code := write(series)
+			for f.restarts && code == http.StatusServiceUnavailable { // while a shard fails over
+				code = write(series)
+			}
+			if code != http.StatusNoContent {
 				steadyLost.Add(1)
 			}
 		}
@@ -125,7 +131,7 @@ func (f flood) run(b *testing.B) {
 			for round := 0; ctx.Err() == nil; round++ {
 				end := time.Now().Unix() / 15 * 15
 				form := url.Values{
-					"query": {fmt.Sprintf(`topk(3, max by (instance) (count_over_time(flood{instance=~".*%d%d"}[%dm])))`, i, round%3, 5+i)},
+					"query": {fmt.Sprintf(`count(max by (instance) (count_over_time(flood{instance=~".*[%d-%d]"}[%dm])) * on (instance) flood)`, i, i+round%3, 5+round%7)},
 					"start": {fmt.Sprint(end - 600)}, "end": {fmt.Sprint(end)}, "step": {"15"}, "timeout": {"20s"},
 				}
 				if c.Post("/api/v1/query_range", form).Code == http.StatusOK {
@@ -135,15 +141,27 @@ func (f flood) run(b *testing.B) {
 		})
 	}
 
-	var peak float64
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+	var peak, summaries, reads float64
+	last, restartAt := c.At(c.Nodes[2].HTTP), time.Now().Add(*floodFor*2/3)
+	for look := 0; ctx.Err() == nil; look++ {
+		time.Sleep(20 * time.Millisecond)
+		if f.restarts && time.Now().After(restartAt) {
+			restartAt = restartAt.Add(*floodFor)
+			c.Nodes[0].Kill()
+			require.NoError(b, c.Nodes[0].Start())
+		}
+		if f.queries && look%10 == 0 {
+			summaries = max(summaries, last.Metric("tidemark_node_summary_bytes"))
+			reads = max(reads, last.Metric("tidemark_node_read_memory_bytes"))
+		}
 		for i, n := range c.Nodes {
 			peak = max(peak, anonymousBytes(b, n.PID())/float64(memory[i]))
 		}
 	}
-	last := c.At(c.Nodes[2].HTTP)
 	b.ReportMetric(100*peak, "peak-%")
 	b.ReportMetric(100*last.Metric("tidemark_series_memory_bytes")/float64(memory[2]), "held-%")
+	b.ReportMetric(100*summaries/float64(memory[2]), "summaries-%")
+	b.ReportMetric(100*reads/float64(memory[2]), "queries-%")
 	b.ReportMetric(float64(sent.Load()), "offered")
 	b.ReportMetric(last.Metric("tidemark_store_live_series"), "live")
 	b.ReportMetric(last.Metric("tidemark_series_limit"), "limit")
