@@ -389,6 +389,10 @@ func (sh *Shard) reviewFrom(from uint32, now time.Time, changed []uint32, late [
 // EndReplay gives its counts to a shard from OpenToReplay. Counting at each entry would take a quarter of a restart.
 func (sh *Shard) EndReplay() {
 	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if !sh.counts.paused {
+		return
+	}
 	counter := sh.counts.counter
 	sh.counts.paused = false
 	sh.arrivals = arrivals{since: time.Now().UnixMilli()}
@@ -396,7 +400,6 @@ func (sh *Shard) EndReplay() {
 	sh.countBorn(0, sh.counts.savedBirths)
 	sh.counts.setCounter(counter)
 	sh.countBorn(sh.counts.savedBirths+1, math.MaxUint64)
-	sh.mu.Unlock()
 }
 
 // countBorn counts the series whose numbers among the shard's births are in [first, last].

@@ -35,6 +35,17 @@ func (p *Pool) Renew(d *Dictionary) *Copier {
 		p.brought = old.brought
 		p.told.added = old.told.added - old.told.freed // The Dictionary has counted the sets that stay.
 	}
+	return c.expect(len(old.Sets))
+}
+
+// expect spares the growth of the tables, for sets with so many bytes.
+func (c *Copier) expect(setBytes int) *Copier {
+	const perPair, perBase, perVariant = 24, 128, 64 // a little over the bytes that Kubernetes' series have for each
+	if !c.samePairs {
+		c.pairs.reserve(setBytes / perPair)
+	}
+	c.bases.reserve(setBytes / perBase)
+	c.variants.reserve(setBytes / perVariant)
 	return c
 }
 
@@ -118,7 +129,9 @@ func (c *Copier) addPair(item []byte) int {
 type Stored struct{ Pairs, Sets []byte }
 
 // Fill returns the means to add sets of a Text to s.
-func (s *Stored) Fill(from Text) *Copier { return &Copier{from: from, to: s} }
+func (s *Stored) Fill(from Text) *Copier {
+	return (&Copier{from: from, to: s}).expect(len(from.Sets))
+}
 
 func (s *Stored) addPair(item []byte) int {
 	s.Pairs = append(s.Pairs, item...)

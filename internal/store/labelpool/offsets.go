@@ -17,7 +17,7 @@ type offsetCell struct {
 // cell returns the value of an offset, and whether it had one. The caller must set a new one before the next call.
 func (m *offsets) cell(at int) (value *int, known bool) {
 	if 2*m.taken >= len(m.cells) {
-		m.grow()
+		m.reserve(max(m.taken, 16))
 	}
 	c := m.probe(at + 1)
 	if c.key != 0 {
@@ -38,9 +38,10 @@ func (m *offsets) probe(key int) *offsetCell {
 	}
 }
 
-func (m *offsets) grow() {
+// reserve makes room for so many offsets in all, which must be more than it has.
+func (m *offsets) reserve(n int) {
 	old := m.cells
-	m.cells = make([]offsetCell, max(4*len(old), 64))
+	m.cells = make([]offsetCell, 2<<bits.Len(uint(n)))
 	for _, c := range old {
 		if c.key != 0 {
 			*m.probe(c.key) = c

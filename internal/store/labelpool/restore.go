@@ -8,7 +8,7 @@ import (
 
 // Restorer is a Copier from a Stored, which may be damaged.
 type Restorer struct {
-	copier Copier
+	copier *Copier
 	stored Stored
 	whole  []uint64 // a bit for each offset at which a pair is known to be whole
 
@@ -23,7 +23,8 @@ func (p *Pool) Restore(s Stored) *Restorer {
 	for at := 0; at < len(s.Pairs); at += chunkBytes {
 		text.pairs = append(text.pairs, s.Pairs[at:])
 	}
-	return &Restorer{copier: Copier{from: text, to: p, pool: p}, stored: s, whole: make([]uint64, len(s.Pairs)/64+1)}
+	c := &Copier{from: text, to: p, pool: p}
+	return &Restorer{copier: c.expect(len(s.Sets)), stored: s, whole: make([]uint64, len(s.Pairs)/64+1)}
 }
 
 // Copy is Copier.Copy, and also appends the set as wire.AppendLabels would. It returns false if the set is not whole.

@@ -52,7 +52,7 @@ func (h *Host) recover() ([]replica.Found, error) {
 		}
 	}
 	slices.SortFunc(found, func(a, b replica.Found) int { return cmp.Compare(a.Shard, b.Shard) })
-	if err := eachShard(len(found), runtime.GOMAXPROCS(0), func(i int) error { return h.replayCommitted(&found[i]) }); err != nil {
+	if err := h.log.Mapped(func() error { return h.replayAll(found) }); err != nil {
 		return nil, errors.Join(err, h.log.Close())
 	}
 	if len(found) > 0 {
@@ -84,7 +84,7 @@ const opensAtOnce = 64
 
 func (h *Host) openCheckpoint(f *replica.Found) error {
 	s := h.slots.get(f.Shard)
-	sh, err := h.open(s)
+	sh, err := h.openToReplay(s)
 	switch {
 	case err == nil:
 		f.Checkpoint = sh.Position()
@@ -97,6 +97,43 @@ func (h *Host) openCheckpoint(f *replica.Found) error {
 	return nil
 }
 
+func (h *Host) openToReplay(s *slot) (*store.Shard, error) {
+	s.files.Lock()
+	defer s.files.Unlock()
+	sh, err := h.cfg.Store.OpenToReplay(s.id)
+	s.holdLocked(sh)
+	return sh, err
+}
+
+// replayAll also counts the series of every open shard, even one with no log. The largest go first, or one core would end with them.
+func (h *Host) replayAll(found []replica.Found) error {
+	sizes := map[cluster.ShardID]int64{}
+	for _, s := range h.slots.all() {
+		if sh := s.held.Load(); sh != nil {
+			sizes[s.id] = sh.Usage().Series
+		}
+	}
+	order := make([]*replica.Found, len(found))
+	for i := range found {
+		order[i] = &found[i]
+	}
+	slices.SortFunc(order, func(a, b *replica.Found) int { return cmp.Compare(sizes[b.Shard], sizes[a.Shard]) })
+	err := eachShard(len(order), runtime.GOMAXPROCS(0), func(i int) error {
+		defer h.slots.get(order[i].Shard).endReplay()
+		return h.replayCommitted(order[i])
+	})
+	for _, s := range h.slots.all() {
+		s.endReplay()
+	}
+	return err
+}
+
+func (s *slot) endReplay() {
+	if sh := s.held.Load(); sh != nil {
+		sh.EndReplay()
+	}
+}
+
 func (h *Host) replayCommitted(f *replica.Found) (err error) {
 	if f.Broken {
 		return nil
@@ -104,7 +141,7 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 	s := h.slots.get(f.Shard)
 	sh := s.held.Load()
 	if sh == nil {
-		if sh, err = h.open(s); err != nil {
+		if sh, err = h.openToReplay(s); err != nil {
 			return fmt.Errorf("shard %d: %w", s.id, err)
 		}
 	}

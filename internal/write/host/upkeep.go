@@ -96,8 +96,9 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 
 // holdsManyRetired reports whether a checkpoint would free much, as after a rollout: a retired series stays in memory until the next.
 func holdsManyRetired(sh *store.Shard) bool {
-	const share, least = 6, 256 << 10
-	return sh.Usage().Retired >= max(sh.SeriesMemory().Bytes/share, least)
+	const perLiveSeries, least = 24, 256 << 10 // bytes; that is one retired series for six live ones
+	u := sh.Usage()
+	return u.Retired >= max(u.Series*perLiveSeries, least)
 }
 
 // scattered returns the shards that should checkpoint to free memory. A late sample for each series takes far more of that than
