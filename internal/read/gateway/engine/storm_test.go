@@ -5,11 +5,14 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
@@ -48,6 +51,24 @@ func (g *gateway) together(reqs []engine.Request) []*engine.Result {
 		require.Equal(g.w.tb, g.check(req).Value.String(), results[i].Value.String(), req.Query)
 	}
 	return results
+}
+
+func TestRulesOfDifferentMillisecondsWaitForNoRound(t *testing.T) {
+	w, _ := hotWorld(t)
+	reg := prometheus.NewRegistry()
+	g := w.gateway(engine.Config{Registerer: reg})
+	var reqs []engine.Request
+	for i := range int64(300) {
+		reqs = append(reqs, engine.Request{Query: fmt.Sprintf(`sum by (code) (g{pod="p.%d"})`, i%pods), End: noon - 1 - i})
+	}
+	for _, res := range g.together(reqs) {
+		require.Equal(t, engine.PathSummary, res.Trace.Leaves[0].Path)
+	}
+	require.NoError(t, testutil.GatherAndCompare(reg, strings.NewReader(`
+# HELP tidemark_gather_shared_reads_total Reads of a hot summary that shared a round with other queries.
+# TYPE tidemark_gather_shared_reads_total counter
+tidemark_gather_shared_reads_total 0
+`), "tidemark_gather_shared_reads_total"))
 }
 
 func TestSharedRoundsSeeLateSamplesThroughTheCache(t *testing.T) {

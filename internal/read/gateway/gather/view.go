@@ -15,6 +15,9 @@ const (
 	// DefaultHotReads is how many reads in one second make a summary hot, for hotFor.
 	DefaultHotReads = 100
 	hotFor          = 10 * time.Second
+	// defaultHotInstants takes its place for instants off the summary's grid. Those are of different milliseconds, so a round
+	// saves them only frames, and at a lower rate it has too few to be worth their wait.
+	defaultHotInstants = 1000
 	// viewPace is the least time between the starts of a view's rounds.
 	viewPace = 20 * time.Millisecond
 	// After maxViewGap without a round, what has been written since the last one would pass for late data.
@@ -33,14 +36,19 @@ const (
 type sharedRead struct {
 	summary *plan.Summary
 
-	mu        sync.Mutex
-	second    time.Duration // in which reads were counted
-	reads     int
-	hotUntil  time.Duration
-	next      *viewRound // has not begun; nil if nobody waits
-	running   bool
-	lastRound time.Duration
-	writes    writeChain
+	mu              sync.Mutex
+	steps, instants heat
+	next            *viewRound // has not begun; nil if nobody waits
+	running         bool
+	lastRound       time.Duration
+	writes          writeChain
+}
+
+// heat counts one kind of reads.
+type heat struct {
+	second   time.Duration // in which they were counted
+	reads    int
+	hotUntil time.Duration
 }
 
 // A viewKey has the summary's route, since a view's chain of positions holds only for one.
@@ -78,8 +86,15 @@ func (g *Gatherer) join(m *cluster.Map, s *plan.Summary, rd *Read) *ticket {
 		v = &sharedRead{summary: s}
 		g.views.Add(view, v)
 	}
+	kind, hotReads := &v.steps, g.cfg.HotReads
+	if rd.Grid.N == 1 && !s.Window.OnGrid(rd.Grid) {
+		kind = &v.instants
+		if hotReads == DefaultHotReads {
+			hotReads = defaultHotInstants
+		}
+	}
 	// Where the nodes would merge many groups into few, a view would bring all of them here.
-	if !v.count(g.now(), g.cfg.HotReads) || !s.Leaf.Fits(rd.Leaf) {
+	if !v.count(kind, g.now(), hotReads) || !s.Leaf.Fits(rd.Leaf) {
 		return nil
 	}
 	t := &ticket{view: v, pick: selectionOf(s.Leaf, rd.Leaf)}
@@ -108,19 +123,19 @@ func (g *Gatherer) join(m *cluster.Map, s *plan.Summary, rd *Read) *ticket {
 	return t
 }
 
-// count notes one read, and reports whether the summary is hot.
-func (v *sharedRead) count(now time.Duration, hotReads int) bool {
+// count notes one read, and reports whether the summary is hot for its kind.
+func (v *sharedRead) count(h *heat, now time.Duration, hotReads int) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if second := now.Truncate(time.Second); second > v.second {
-		v.second = second
-		v.reads = 0
+	if second := now.Truncate(time.Second); second > h.second {
+		h.second = second
+		h.reads = 0
 	}
-	v.reads++
-	if v.reads >= hotReads {
-		v.hotUntil = now + hotFor
+	h.reads++
+	if h.reads >= hotReads {
+		h.hotUntil = now + hotFor
 	}
-	return now < v.hotUntil
+	return now < h.hotUntil
 }
 
 // runView runs rounds, one at a time, until nobody waits for one.
