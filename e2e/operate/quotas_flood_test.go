@@ -110,3 +110,85 @@ func TestAFloodOfSeriesCostsNoOtherMetricASampleWhileMembersRestart(t *testing.T
 	t.Logf("%d of %d series of the runaway are stored", held, next.Load()*perRequest)
 	require.InDelta(t, 2*quota-steadySeries, held, steadySeries)
 }
+
+// A runaway sends new series as fast as it can. Every other request repeats earlier ones, so the stored ones stay live.
+type runaway struct {
+	requests, refused atomic.Int64
+	lastRefusal       atomic.Pointer[string]
+}
+
+const runawaySeries = 2000 // in each request
+
+func (r *runaway) run(ctx context.Context, c *rig.Cluster, repeated int) {
+	for ctx.Err() == nil {
+		n := int(r.requests.Add(1))
+		for _, first := range []int{n * runawaySeries, n * runawaySeries % repeated} {
+			reply, _ := sendInTurn(c, "shop", n, numbered("runaway", first, runawaySeries, 1))
+			assert.Contains(c.T, []int{http.StatusNoContent, http.StatusBadRequest}, reply.Code, reply.Body)
+			if reply.Code == http.StatusBadRequest {
+				r.lastRefusal.Store(&reply.Body)
+				r.refused.Add(1)
+			}
+		}
+	}
+}
+
+func (r *runaway) await(t *testing.T, more int) {
+	for goal := r.requests.Load() + int64(more); r.requests.Load() < goal; {
+		sent := r.requests.Load()
+		rig.Until(t, "the runaway sends on", func() bool { return r.requests.Load() > sent })
+	}
+}
+
+func TestOneCommandEndsAFloodOfSeriesAndItsMemoryComesBack(t *testing.T) {
+	rig.Parallel(t)
+	const quota, flooders = 10_000, 2
+	requests := suite.Size(60_000, 1_000_000) / runawaySeries
+	c := rig.Start(t, rig.Options{Gateways: 2})
+	shop := c.Of("shop")
+	setQuota(c.Client, "--default", "--series", fmt.Sprint(quota))
+
+	ctx, stop := context.WithCancel(t.Context())
+	steadyCtx, stopSteady := context.WithCancel(ctx)
+	var steady, flooding sync.WaitGroup
+	defer flooding.Wait()
+	defer steady.Wait()
+	defer stop()
+	defer stopSteady()
+	senders := []*steadySender{{tenant: "shop"}, {tenant: "billing"}}
+	for _, s := range senders {
+		steady.Go(func() { s.run(steadyCtx, c) })
+		rig.Until(t, "the steady series are stored", func() bool { return s.scrapes.Load() > 1 })
+	}
+	var flood runaway
+	for range flooders {
+		flooding.Go(func() { flood.run(ctx, c, 2*quota) })
+	}
+	flood.await(t, requests/3)
+	c.Restart(c.Gateways[1], c.Nodes[0])
+	flood.await(t, requests-requests/3)
+	rig.Until(t, "the runaway is refused", func() bool { return flood.refused.Load() > 0 })
+	require.Contains(t, *flood.lastRefusal.Load(), `tidemark drop add --tenant=shop 'runaway{id!=""}'`)
+
+	succeed(shop, "drop", "add", `runaway{id!=""}`, "--yes")
+	droppedAt := rig.Now(1)
+	flood.await(t, 2*flooders)
+	refused := flood.refused.Load()
+	c.Restart(c.Gateways[1], c.Nodes[1])
+	flood.await(t, 10)
+	require.Equal(t, refused, flood.refused.Load(), "each write has got 204 since")
+	require.Zero(t, loneValue(shop, fmt.Sprintf("count(timestamp(runaway) > %.3f)", float64(droppedAt)/1000)))
+	require.Greater(t, samplesOf(shop, "runaway"), quota, "its stored samples stay")
+
+	stopSteady()
+	steady.Wait()
+	for _, s := range senders {
+		require.EqualValues(t, s.scrapes.Load()*steadySeries, samplesOf(c.Of(s.tenant), "steady"), s.tenant)
+	}
+
+	// Series leave memory after three sweeps with no sample. A short retention makes those 5 s apart, and not 5 minutes.
+	inMemory := func() float64 { return c.At(c.Nodes[2].HTTP).Metric("tidemark_store_live_series") }
+	require.Greater(t, inMemory(), float64(quota))
+	succeed(c.Client, "retention", "50s", "--yes", "--now")
+	rig.Until(t, "the runaway's series have left memory, though it sends on", func() bool { return inMemory() < runawaySeries })
+}

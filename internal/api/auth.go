@@ -22,13 +22,18 @@ const (
 	Public Scope = iota // no token: health checks
 	Read
 	Write
+	Rules // editing and backtesting rules
 	Admin
 )
 
-func (s Scope) String() string { return [...]string{"public", "read", "write", "admin"}[s] }
+func (s Scope) String() string { return [...]string{"public", "read", "write", "rules", "admin"}[s] }
 
-// Tokens are the secrets of the scopes. Read and Write open only their own, and Admin opens all. Each scope may have
-// several, so that one can replace another while both work.
+// opens reports whether a token of the scope may use a route. Whoever loads an alert can read any series through it, so Rules opens Read.
+func (s Scope) opens(route Scope) bool {
+	return s == route || s == Admin || (s == Rules && route == Read)
+}
+
+// Tokens are the secrets of the scopes. Each scope may have several, so that one can replace another while both work.
 type Tokens map[Scope][]string
 
 // A Grant is what one token opens.
@@ -76,9 +81,9 @@ func ParseTokens(text string) (Keyring, error) {
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
 			continue
 		}
-		scope := map[string]Scope{"read": Read, "write": Write, "admin": Admin}[words[0]]
+		scope := map[string]Scope{"read": Read, "write": Write, "rules": Rules, "admin": Admin}[words[0]]
 		if scope == Public || len(words) < 2 || len(words) > 3 {
-			return nil, fmt.Errorf("line %d is not read, write or admin and then one token, and perhaps a tenant", i+1)
+			return nil, fmt.Errorf("line %d is not read, write, rules or admin and then one token, and perhaps a tenant", i+1)
 		}
 		if len(words) == 2 {
 			keys.add(words[1], Grant{Scope: scope})
@@ -140,7 +145,7 @@ func (g *guard) authorize(r *http.Request, scope Scope) (boundTo []string, _ *fa
 		return nil, &failure{http.StatusUnauthorized, "unauthorized", "send the " + scope.String() + " token, as a bearer token or as the password of basic auth"}
 	}
 	for _, grant := range held {
-		if grant.Scope != scope && grant.Scope != Admin {
+		if !grant.Scope.opens(scope) {
 			continue
 		}
 		if grant.Tenant == "" {

@@ -56,7 +56,7 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 		err = fault.Invalid("the deletion was sent over %s ago, and its client may have given it up", maxDeletionDelay)
 	default:
 		defer intake.From(r.Context()).Probe()() // A deletion that outlives its client would take what is written afterwards.
-		s.cfg.Logger.Warn("deleting series", "match", r.Form["match[]"], "start", r.Form.Get("start"), "end", r.Form.Get("end"), "from", r.RemoteAddr)
+		s.cfg.Logger.With(s.giverOf(r)...).Warn("deleting series", "match", r.Form["match[]"], "start", r.Form.Get("start"), "end", r.Form.Get("end"))
 		err = s.cfg.Writer.DeleteAfterNotice(r.Context(), batch.Deletion{Selectors: l.Matchers, MinT: l.Start, MaxT: l.End})
 	}
 	if err != nil {

@@ -200,6 +200,7 @@ func (s *Server) MountAboutTenant(pattern string, scope Scope, h http.Handler) {
 
 func (s *Server) mount(pattern string, scope Scope, serves audience, h http.Handler) {
 	s.cfg.Logger.Debug("serving a route", "pattern", pattern)
+	h = s.logged(pattern, scope, h)
 	guarded := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		closes := s.usesOver(4) && w.Header().Get("Connection") == "" // A process that is stopping has said so already.

@@ -42,8 +42,8 @@ type Manifest struct {
 	// Generations are those at its beginning. A metric that has moved since has a part of its own, after those of the shards.
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Namespaces is how many namespaces of rules it holds.
-	Namespaces int                       `json:"namespaces,omitempty"`
-	Quotas     map[tenant.ID]limit.Quota `json:"quotas,omitempty"`
+	Namespaces int                          `json:"namespaces,omitempty"`
+	Quotas     map[tenant.ID]limit.Settings `json:"quotas,omitempty"`
 	// Tenants says whose it is. A backup of one tenant has that tenant's own names, and any other has stored names.
 	Tenants export.Tenants `json:"tenants,omitzero"`
 

@@ -11,7 +11,7 @@ import (
 )
 
 // restoreQuotas comes before the samples, so that none shows past its tenant's retention. It passes over a tenant that has a quota
-// or samples here, since the backup's limits could refuse its series. Only an operator's restore sets any.
+// or samples here, since the backup's limits and drop rules could cost it series. Only an operator's restore sets any.
 func (l *loader) restoreQuotas(ctx context.Context, m *Manifest) error {
 	if len(m.Quotas) == 0 || l.cluster.Tenants.Scope != tenant.All {
 		return nil
@@ -45,10 +45,11 @@ func (l *loader) restoreQuotas(ctx context.Context, m *Manifest) error {
 	return nil
 }
 
-func (l *loader) setQuota(ctx context.Context, owner url.Values, q limit.Quota) error {
+func (l *loader) setQuota(ctx context.Context, owner url.Values, q limit.Settings) error {
 	path := fmt.Sprintf("/api/v1/admin/tenants?%s&series=%d&series_per_metric=%d&samples_per_second=%d&retention=%dms",
 		owner.Encode(), q.Series, q.SeriesPerMetric, q.SamplesPerSecond, q.Retention)
-	r, err := l.call(ctx, path, "application/x-www-form-urlencoded", nil)
+	lists := url.Values{"drop": q.Drops, "block": q.Blocked}
+	r, err := l.call(ctx, path, "application/x-www-form-urlencoded", []byte(lists.Encode()))
 	if err != nil {
 		return err
 	}

@@ -42,10 +42,11 @@ type commands struct {
 	Plan         planCmd         `cmd:"" group:"Operate" help:"Show the summaries, what they cost and save, and why the plan changed; or steer it."`
 	Query        queryCmd        `cmd:"" group:"Operate" help:"Run a PromQL query."`
 	Explain      explainCmd      `cmd:"" group:"Operate" help:"Say which summary would answer a query, or why none does."`
-	Queries      queriesCmd      `cmd:"" group:"Operate" help:"List the running and the recent costly queries of all gateways, or cancel one."`
+	Queries      queriesCmd      `cmd:"" group:"Operate" help:"List the running and the recent costly queries of all gateways, or cancel or block one."`
 	Rules        rulesCmd        `cmd:"" group:"Operate" help:"Load, list and delete recording and alerting rules, or run them over the past."`
 	Cardinality  cardinalityCmd  `cmd:"" group:"Operate" help:"Show the metrics, jobs and labels with the most series, and those that grow fastest."`
 	Tenants      tenantsCmd      `cmd:"" group:"Operate" help:"Show what each tenant costs, set its quota, or find what it never reads."`
+	Drop         dropCmd         `cmd:"" group:"Operate" help:"Discard a runaway's series at the gateways, with no change to its senders."`
 	Widen        widenCmd        `cmd:"" group:"Operate" help:"Move a large or hot metric to more shards, while it is written and read."`
 	Decommission decommissionCmd `cmd:"" group:"Operate" help:"Move all data off a member and take it out of the cluster."`
 	AcceptLoss   acceptLossCmd   `cmd:"" group:"Operate" help:"Show the shards that wait for disks which are gone, and with --yes let them go on without those samples."`

@@ -23,8 +23,9 @@ import (
 type accessFlags struct {
 	ReadToken  string `group:"Security" help:"Opens queries, status and /metrics. Once any token is set, every route but the health checks needs one."`
 	WriteToken string `group:"Security" help:"Opens writes."`
+	RulesToken string `group:"Security" help:"Opens what the read token does, and the editing and backtesting of rules."`
 	AdminToken string `group:"Security" help:"Opens everything, including plan commands and profiling."`
-	TokenFile  string `group:"Security" type:"existingfile" placeholder:"FILE" help:"More tokens, one a line after read, write or admin. A role may have several, and changes need no restart."`
+	TokenFile  string `group:"Security" type:"existingfile" placeholder:"FILE" help:"More tokens, one a line after read, write, rules or admin. A role may have several, and changes need no restart."`
 	NoAuth     bool   `group:"Security" help:"Serve HTTP off loopback without tokens: anyone who reaches the port may read, write and administer."`
 	TLSCert    string `group:"Security" name:"tls-cert" type:"existingfile" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate. Changes need no restart."`
 	TLSKey     string `group:"Security" name:"tls-key" type:"existingfile" placeholder:"FILE" help:"The certificate's PEM key."`
@@ -33,7 +34,7 @@ type accessFlags struct {
 
 func (a accessFlags) http(listen string) process.HTTPConfig {
 	tokens := api.Tokens{}
-	for scope, token := range map[api.Scope]string{api.Read: a.ReadToken, api.Write: a.WriteToken, api.Admin: a.AdminToken} {
+	for scope, token := range map[api.Scope]string{api.Read: a.ReadToken, api.Write: a.WriteToken, api.Rules: a.RulesToken, api.Admin: a.AdminToken} {
 		if token != "" {
 			tokens[scope] = []string{token}
 		}

@@ -56,8 +56,11 @@ func spanText(ms int64) string { return model.Duration(time.Duration(ms) * time.
 
 type queriesCmd struct {
 	remote
-	Show   queriesShowCmd   `cmd:"" default:"withargs" help:"List the running and the recent costly queries (the default)."`
-	Cancel queriesCancelCmd `cmd:"" help:"Stop a running query, on its gateway and on the nodes."`
+	Show    queriesShowCmd    `cmd:"" default:"withargs" help:"List the running and the recent costly queries (the default)."`
+	Cancel  queriesCancelCmd  `cmd:"" help:"Stop a running query, on its gateway and on the nodes."`
+	Block   queriesBlockCmd   `cmd:"" help:"Refuse one tenant's query with 422, however it is spelled."`
+	Unblock queriesUnblockCmd `cmd:"" help:"Let a blocked query run again."`
+	Blocked queriesBlockedCmd `cmd:"" help:"List the blocked queries."`
 }
 
 type queriesShowCmd struct {

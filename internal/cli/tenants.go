@@ -9,8 +9,10 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/tenant/usage"
 )
@@ -19,7 +21,7 @@ type tenantsCmd struct {
 	remote
 	List  tenantsListCmd  `cmd:"" default:"1" help:"Show each tenant's series, samples, bytes, queries and quota (the default)."`
 	Set   tenantsSetCmd   `cmd:"" help:"Change parts of a tenant's quota, or of the default one. 0 removes a limit."`
-	Costs tenantsCostsCmd `cmd:"" help:"Show one tenant's metrics and labels that no query or rule has read, and its costliest dashboards."`
+	Costs tenantsCostsCmd `cmd:"" help:"Show one tenant's metrics and labels that no query or rule has read, its costliest dashboards, and what it could drop."`
 }
 
 type tenantsListCmd struct{}
@@ -42,6 +44,9 @@ func (tenantsListCmd) Run(c console, parent *tenantsCmd) error {
 			}
 			for _, r := range t.Refusals {
 				s.line("%s last had %s refused at %s: %s.", t.Name, r.Quota, timeText(r.At), r.Why)
+			}
+			if len(t.Drops)+len(t.Blocked) > 0 {
+				s.line("%s has %s and %s.", t.Name, english.Plural(len(t.Drops), "drop rule", ""), english.Plural(len(t.Blocked), "blocked query", "blocked queries"))
 			}
 		}
 	})
@@ -140,6 +145,10 @@ func (cmd tenantsCostsCmd) Run(c console, parent *tenantsCmd) error {
 		s.section("QUERY SECONDS/S", "QUERIES/S", "DASHBOARD")
 		for _, d := range costs.Dashboards {
 			s.row(fmt.Sprintf("%.4f", d.QuerySeconds), fmt.Sprintf("%.2f", d.Queries), d.Name)
+		}
+		s.section("SERIES SAVED", "MEMORY SAVED", "PROPOSED COMMAND")
+		for _, d := range costs.Drops {
+			s.row(humanize.Comma(d.Series), bytesText(d.Memory), drop.Command(costs.Tenant, d.Selector))
 		}
 	})
 }

@@ -64,7 +64,7 @@ func (cmd *upCmd) prepare() (err error) {
 		return fault.Invalid("--listen needs a port from 1 to 65535, with room for every gateway")
 	case cmd.Controllers != 0 && cmd.Controllers != 1 && cmd.Controllers != 3:
 		return fault.Invalid("--controllers must be 1 or 3")
-	case cmd.Demo && cmd.ReadToken+cmd.WriteToken+cmd.AdminToken+cmd.TokenFile+cmd.TLSCert != "":
+	case cmd.Demo && cmd.ReadToken+cmd.WriteToken+cmd.RulesToken+cmd.AdminToken+cmd.TokenFile+cmd.TLSCert != "":
 		return fault.Invalid("--demo works without tokens and TLS only")
 	}
 	// Otherwise whatever holds the port could be taken for our gateway.
@@ -241,7 +241,7 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 	child := exec.Command(cmd.program, append(args, "--listen", listen, "--memory", strconv.FormatInt(max(memory, minMemory), 10))...)
 	child.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TIDEMARK_") }),
 		"GOMAXPROCS="+strconv.Itoa(cores), "TIDEMARK_SECRET="+cmd.Secret, "TIDEMARK_TOKEN_FILE="+cmd.TokenFile,
-		"TIDEMARK_READ_TOKEN="+cmd.ReadToken, "TIDEMARK_WRITE_TOKEN="+cmd.WriteToken, "TIDEMARK_ADMIN_TOKEN="+cmd.AdminToken)
+		"TIDEMARK_READ_TOKEN="+cmd.ReadToken, "TIDEMARK_WRITE_TOKEN="+cmd.WriteToken, "TIDEMARK_RULES_TOKEN="+cmd.RulesToken, "TIDEMARK_ADMIN_TOKEN="+cmd.AdminToken)
 	if s.Role == cluster.Gateway {
 		child.Env = append(child.Env, cmd.ruleEnvironment(cmd.url(0))...)
 	}

@@ -74,7 +74,7 @@ type Description struct {
 	// Tenants are those of the request.
 	Tenants Tenants `json:"tenants"`
 	// Quotas are only for a request of all tenants.
-	Quotas map[tenant.ID]limit.Quota `json:"quotas,omitempty"`
+	Quotas map[tenant.ID]limit.Settings `json:"quotas,omitempty"`
 }
 
 // Reader is the part of gather.Gatherer that a Server uses.
@@ -91,7 +91,7 @@ type Config struct {
 	Reader Reader
 	Memory int64 // for all pages together
 	Now    func() time.Time
-	Quotas func(context.Context) (map[tenant.ID]limit.Quota, error) // may be nil
+	Quotas func(context.Context) (map[tenant.ID]limit.Settings, error) // may be nil
 	// ReplicaLabels is this gateway's --replica-label.
 	ReplicaLabels []string
 }
@@ -147,7 +147,7 @@ func (s *Server) describe(h http.Header, r *http.Request, _ *cluster.Map) (_ []b
 	if err != nil {
 		return nil, err
 	}
-	var quotas map[tenant.ID]limit.Quota
+	var quotas map[tenant.ID]limit.Settings
 	if scope == tenant.All && s.cfg.Quotas != nil {
 		if quotas, err = s.cfg.Quotas(r.Context()); err != nil {
 			return nil, err

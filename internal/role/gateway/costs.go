@@ -17,10 +17,12 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/usage"
 	"harborline.example/tidemark/internal/wire"
@@ -66,11 +68,27 @@ func (c costs) report(_ http.ResponseWriter, r *http.Request) (any, error) {
 	charge, release := c.engine.Account()
 	defer release()
 	s := costSearch{costs: c, id: id, lines: lines, charge: charge, Costs: usage.Costs{Metrics: []usage.UnreadMetric{}, Labels: []usage.UnreadLabel{}}}
+	s.Tenant = id.Name(c.defaultName())
+	s.Drops = []usage.ProposedDrop{}
 	read, err := s.findMetrics(ctx)
 	if err == nil {
 		err = s.findLabels(ctx, read[:min(len(read), lines)])
 	}
 	return s.Costs, err
+}
+
+// proposeDrop lists a rule for an unread metric. An unread label gets none, since a sum still reads those series.
+func (s *costSearch) proposeDrop(size shardapi.Size, loaded ruleset.Index) {
+	metric := tenant.Metric(size.Name)
+	selector := pattern.SelectorText(cluster.Whole(metric))
+	isRecorded := len(loaded.Writers(metric, nil)) > 0
+	isDropped := slices.Contains(s.settings().stored[s.id].Drops, selector)
+	// Without `up`, nothing would tell a target that is down from one that is gone.
+	if metric == "up" || isRecorded || isDropped {
+		return
+	}
+	copies := int64(len(s.agent.Map().Shards[0].Replicas))
+	s.Drops = append(s.Drops, usage.ProposedDrop{Selector: selector, Series: size.Live, Memory: size.Memory * copies})
 }
 
 // wereRead asks every gateway, and notes what else they say.
@@ -114,10 +132,15 @@ func (s *costSearch) findMetrics(ctx context.Context) (read []shardapi.Size, _ e
 	if err != nil {
 		return nil, err
 	}
+	loaded := ruleset.NewIndex(s.rulesOf(s.id))
 	for i, wasRead := range wereRead {
-		if size := sizes[i]; wasRead {
+		size := sizes[i]
+		if wasRead {
 			read = append(read, size)
-		} else if len(s.Metrics) < s.lines {
+			continue
+		}
+		if len(s.Metrics) < s.lines {
+			s.proposeDrop(size, loaded)
 			s.Metrics = append(s.Metrics, usage.UnreadMetric{Name: tenant.Metric(size.Name), Series: size.Live, Bytes: size.Bytes})
 		}
 	}

@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/usage"
 	"harborline.example/tidemark/internal/web"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -62,10 +63,11 @@ func Run(ctx context.Context, cfg Config) error {
 	present := newClock(agent, p.Pool)
 	now := func() time.Time { return present.Correct(time.Now) }
 	limits := newQuotas(p, agent, shards, present)
-	reads := loadReads(p)
+	reads, readers := loadReads(p), usage.NewReaders()
 	writer := route.New(route.Config{
 		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir, ReplicaLabels: cfg.ReplicaLabels,
-		Self: p.Self.ID, AgreedNow: present.Now, Tenants: tenant.Of, Quotas: limits, DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
+		Self: p.Self.ID, AgreedNow: present.Now, Tenants: tenant.Of, Quotas: limits, Drops: limits,
+		DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
 	limits.writer = writer
 	p.Defer(writer.Close)
@@ -78,11 +80,12 @@ func Run(ctx context.Context, cfg Config) error {
 	syntax := parser.Options{EnableExperimentalFunctions: cfg.ExperimentalFunctions}
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
-		Tenants: tenant.Of, Floor: limits.floor, AwaitFloors: limits.awaitFloors, NoteRead: reads.Note, Syntax: syntax,
+		Tenants: tenant.Of, Floor: limits.floor, AwaitFloors: limits.awaitFloors, NoteRead: reads.Note, NoteDashboard: readers.Note, Syntax: syntax,
 		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest, " ", syntax)},
 	})
 	reader.Register(p.Server)
 	reach.engine = reader
+	blocking := blockingEngine{reader, limits}
 	listed := running.NewTable(string(p.Self.ID), time.Now)
 	listed.Ended = limits.meter.Asked
 	ctx, stop := context.WithCancel(ctx)
@@ -93,7 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 	confirm := func(ctx context.Context, holder string) error { return leases.confirm(ctx, holder) }
 	checkNow := func() error { return present.CheckPresent(time.Now, writer.SendersNow) }
 	handler := p.API(api.Config{
-		Now: now, CheckNow: checkNow, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: reader, Ready: inService.ready,
+		Now: now, CheckNow: checkNow, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: blocking, Ready: inService.ready,
 		Retention: limits.retentionOf, Syntax: syntax,
 	})
 	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
@@ -114,15 +117,14 @@ func Run(ctx context.Context, cfg Config) error {
 	operator.mount(handler, writer)
 	mountBucket(handler, bucket.Cluster{Control: agent, Pool: p.Pool})
 	queries{operator, p, listed}.mount(handler)
-	accounts := &tenants{quotas: limits, reads: reads}
-	accounts.mount(handler)
-	costs{accounts, reader, now}.mount(handler)
 	(&cardinalityReader{reader: shards, now: now}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: now, Quotas: limits.inForce, ReplicaLabels: cfg.ReplicaLabels})
-	registers, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, reader, shards, listed, inService, present}, handler)
+	rules, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, blocking, shards, listed, inService, present}, handler)
 	defer stopRules()
-	limits.mirror.Store(registers)
-	leases = loadLeases{registers, present.Now}
+	limits.mirror.Store(rules.Mirror())
+	accounts := &tenants{quotas: limits, reads: reads, readers: readers, rulesOf: rules.Groups}
+	accounts.mount(handler, reader, now)
+	leases = loadLeases{rules.Mirror(), present.Now}
 	leases.mount(handler)
 	measuring.Go(func() { limits.keepKnown(ctx) })
 	measuring.Go(func() { limits.keepFresh(ctx) })

@@ -31,7 +31,7 @@ type loadLeases struct {
 
 func (l loadLeases) mount(s *api.Server) {
 	for _, step := range []lease.Step{lease.Take, lease.Renew, lease.Release} {
-		s.MountForTenant("POST "+lease.Path+"/"+string(step), api.Admin, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.MountForTenant("POST "+lease.Path+"/"+string(step), api.Admin, api.Unlogged(func(w http.ResponseWriter, r *http.Request) {
 			switch granted, err := l.serve(r, step); {
 			case err != nil:
 				api.SendError(w, err)

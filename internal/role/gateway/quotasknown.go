@@ -65,9 +65,9 @@ func (q *quotas) await(ctx context.Context) error {
 }
 
 // inForce waits for the quotas. It leaves out one that was set for a name before the default tenant got that name.
-func (q *quotas) inForce(ctx context.Context) (map[tenant.ID]limit.Quota, error) {
+func (q *quotas) inForce(ctx context.Context) (map[tenant.ID]limit.Settings, error) {
 	err := q.await(ctx)
-	all := maps.Clone(q.all())
+	all := maps.Clone(q.settings().stored)
 	delete(all, tenant.ID(q.defaultName()))
 	return all, err
 }

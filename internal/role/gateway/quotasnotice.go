@@ -40,7 +40,7 @@ func (q *quotas) postNotice(version register.Version) error {
 	}
 	notice := register.Put{Register: register.Register{Key: fmt.Sprint(noticePrefix, version), Version: version}}
 	if _, err := q.writer.PutRegistersOn(ids, []register.Put{notice}, time.Now().Add(quotasWait)); err != nil {
-		return fault.Refused("the quota is stored, but may not hold on a gateway that is silent, so set it again: %v", err)
+		return fault.Refused("the change is stored, but may not hold on a gateway that is silent, so give the command again: %v", err)
 	}
 	return nil
 }

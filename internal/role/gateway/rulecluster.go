@@ -42,7 +42,7 @@ type ruleCluster struct {
 	process   *process.Process
 	agent     *member.Agent
 	writer    *route.Writer
-	engine    *engine.Engine
+	engine    blockingEngine
 	shards    *gather.Gatherer
 	listed    *running.Table
 	readiness *readiness
@@ -54,7 +54,7 @@ func (c ruleCluster) query(ctx context.Context, q eval.Query) (_ parser.Value, e
 	req := engine.Request{Query: q.Text, Start: q.Start, End: q.End, Step: q.Step, Rule: !q.Background, Exact: !q.Live, NoSketch: true, Recurring: q.Live}
 	req.EveryReplica = q.EveryReplica
 	req.Visible = q.Visible
-	req.Dashboard = "rules: " + q.Group.Namespace.Name
+	req.Dashboard = engine.RulesDashboard + q.Group.Namespace.Name
 	ctx = tenant.With(ctx, tenant.ID(q.Group.Namespace.Tenant).Scope())
 	ctx, cancel := context.WithTimeout(ctx, sched.MaxTimeout)
 	defer cancel()

@@ -40,7 +40,7 @@ type RulesConfig struct {
 }
 
 // runRules starts the evaluation of this gateway's share of the rules, and mounts their routes.
-func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, c ruleCluster, handler *api.Server) (registers *mirror.Mirror, stop func()) {
+func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, c ruleCluster, handler *api.Server) (_ *ruler.Ruler, stop func()) {
 	p := c.process
 	own := &url.URL{Scheme: "http", Host: p.Self.HTTP}
 	if p.HTTP.TLSCert != "" {
@@ -68,7 +68,7 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 	loadRulesCopy(p, r.Mirror())
 	running.Go(func() { r.Run(ctx) })
 	running.Go(func() { keepRulesCopy(ctx, p, r.Mirror()) })
-	return r.Mirror(), func() {
+	return r, func() {
 		cancel()
 		running.Wait()
 	}

@@ -7,7 +7,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -77,6 +80,18 @@ func whyRefused(cause limit.Cause, quota limit.Quota, m refusedMetric) string {
 		return fmt.Sprintf("the tenant's quota has just refused series, and %s has stale markers of series that are not stored", metric)
 	}
 	return fmt.Sprintf("the tenant is at its quota of %d series", quota.Series)
+}
+
+// adviceToDrop names the command that discards a runaway. At the ceiling, the refused metric may be one that did not grow.
+func adviceToDrop(cause limit.Cause, tenantName string, m refusedMetric) string {
+	if cause == limit.AtCeiling || cause == limit.NeverGotIn {
+		return ""
+	}
+	selector := cluster.Whole(m.name)
+	if m.label != "" {
+		selector = append(selector, &labels.Matcher{Type: labels.MatchNotEqual, Name: m.label})
+	}
+	return fmt.Sprintf("; `%s` would discard those series", drop.Command(tenantName, pattern.SelectorText(selector)))
 }
 
 func whyToWait(quota limit.Quota) string {

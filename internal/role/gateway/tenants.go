@@ -18,9 +18,13 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/block"
+	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/tenant/usage"
 )
@@ -32,6 +36,8 @@ type usageRequest struct {
 	// Costs asks, of one tenant, for its dashboards and whether Uses were read.
 	Costs bool        `json:"costs,omitempty"`
 	Uses  []usage.Use `json:"uses,omitempty"`
+	// Readers asks, with Costs, for the dashboards that have read the Uses.
+	Readers bool `json:"readers,omitempty"`
 	// Quotas asks only for those.
 	Quotas bool `json:"quotas,omitempty"`
 }
@@ -42,6 +48,9 @@ type usageReply struct {
 	Read       []bool            `json:"read,omitempty"`
 	Since      int64             `json:"since,omitempty"`
 	Quotas     *quotasCopy       `json:"quotas,omitempty"`
+	// Drops is what each tenant's drop rules have discarded, and Readers the dashboards that have read the Uses.
+	Drops   map[tenant.ID][]drop.Tally `json:"drops,omitempty"`
+	Readers []string                   `json:"readers,omitempty"`
 }
 
 type tenantRates struct {
@@ -53,7 +62,9 @@ type tenantRates struct {
 // tenants serves the list of tenants, and the command that sets their quotas. It is a prometheus.Collector of their sizes.
 type tenants struct {
 	*quotas
-	reads *usage.Reads
+	reads   *usage.Reads
+	readers *usage.Readers
+	rulesOf func(tenant.ID) []*ruleset.Group
 
 	weighing singleflight.Group
 	kept     atomic.Pointer[keptSizes] // of all tenants, for Collect
@@ -64,13 +75,17 @@ type keptSizes struct {
 	at    time.Time
 }
 
-func (t *tenants) mount(s *api.Server) {
+func (t *tenants) mount(s *api.Server, reader *engine.Engine, now func() time.Time) {
 	controlapi.Handle(t.process.Server, usageMethod, func(_ context.Context, req usageRequest, _ []byte) (usageReply, []byte, error) {
 		return t.own(req), nil, nil
 	})
 	t.process.Registry.MustRegister(t)
 	s.MountForTenant("GET /api/v1/tenants", api.Read, jsonRoute(t.list))
 	s.Mount("POST /api/v1/admin/tenants", api.Admin, jsonRoute(t.set))
+	finder := costs{t, reader, now}
+	finder.mount(s)
+	drops{finder}.mount(s)
+	blocks{t}.mount(s)
 }
 
 func (t *tenants) own(req usageRequest) (reply usageReply) {
@@ -80,8 +95,12 @@ func (t *tenants) own(req usageRequest) (reply usageReply) {
 	if req.Costs {
 		reply.Dashboards = t.meter.Dashboards(tenant.ID(req.Tenants))
 		reply.Read, reply.Since = t.reads.WereRead(tenant.ID(req.Tenants), req.Uses)
+		if req.Readers {
+			reply.Readers = t.readers.Of(tenant.ID(req.Tenants), req.Uses)
+		}
 		return reply
 	}
+	reply.Drops = t.ownTallies(req.Tenants)
 	for id, rates := range t.meter.Rates(req.Tenants) {
 		reply.Rates = append(reply.Rates, tenantRates{id, rates, t.meter.Refusals(id)})
 	}
@@ -163,12 +182,14 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 			}
 		}
 	}
-	list := usage.List{Tenants: []usage.Tenant{}, DefaultQuota: limits[limit.Defaults], Silent: silent}
+	list := usage.List{Tenants: []usage.Tenant{}, DefaultQuota: limits[limit.Defaults].Quota, Silent: silent}
 	for id, line := range lines {
 		if !scope.Has(id) {
 			continue
 		}
-		line.Quota = limit.Of(limits, id)
+		line.Quota = limits[id].Or(list.DefaultQuota)
+		line.Drops = talliesOf(id, limits[id].Drops, replies)
+		line.Blocked = limits[id].Blocked
 		line.AboveQuota = line.Quota.Series > 0 && line.Series > line.Quota.Series
 		if line.AboveQuota {
 			line.AboveSince = t.aboveSince(id, line.Quota)
@@ -190,7 +211,7 @@ func (t *tenants) aboveSince(id tenant.ID, quota limit.Quota) (ms int64) {
 	return s.AboveSince.UnixMilli()
 }
 
-// set changes those parts of a quota that the request has.
+// set changes those parts of a quota that the request has. A restore also adds drop rules and blocked queries, in the same edit.
 func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 	m := t.agent.Map()
 	if m.Tenant() == "" {
@@ -211,7 +232,11 @@ func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if (id == limit.Defaults || perMetric > 0) && m.Level() < level.Grown {
 		return nil, fault.Invalid("a default quota and a limit for each metric need `tidemark upgrade finalize` first")
 	}
-	return t.edit(r.Context(), id, func(q *limit.Quota) {
+	added, err := t.listsOf(r, id)
+	if err != nil {
+		return nil, err
+	}
+	set, err := t.edit(r.Context(), id, func(q *limit.Settings, storedBytes int) error {
 		for field, value := range map[*int64]int64{
 			&q.Series: int64(series), &q.SeriesPerMetric: int64(perMetric), &q.SamplesPerSecond: int64(rate), &q.Retention: retention,
 		} {
@@ -219,7 +244,34 @@ func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 				*field = value
 			}
 		}
+		return cmp.Or(addListed(&q.Drops, storedBytes, added.Drops...), addListed(&q.Blocked, storedBytes, added.Blocked...))
 	})
+	return set.Quota, err
+}
+
+// listsOf returns the drop rules and the blocked queries in a request's form, which must have been parsed.
+func (t *tenants) listsOf(r *http.Request, id tenant.ID) (lists limit.Settings, _ error) {
+	for _, selector := range r.Form["drop"] {
+		rule, err := drop.Parse(selector)
+		if err != nil {
+			return lists, err
+		}
+		lists.Drops = append(lists.Drops, rule.Selector)
+	}
+	for _, text := range r.Form["block"] {
+		query, err := block.Parse(text)
+		if err != nil {
+			return lists, err
+		}
+		lists.Blocked = append(lists.Blocked, query.Text)
+	}
+	switch {
+	case lists.IsZero():
+		return lists, nil
+	case id == limit.Defaults:
+		return lists, fault.Invalid("drop rules and blocked queries are for one tenant, so the default quota has none")
+	}
+	return lists, t.checkLevelForLists()
 }
 
 // ownerOfQuota returns the tenant that a request names, or limit.Defaults.

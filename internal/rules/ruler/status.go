@@ -42,6 +42,11 @@ func (r *Ruler) Status(ctx context.Context, tenants tenant.Scope) (groups []Grou
 	return groups, nil
 }
 
+// Groups returns a tenant's, as this gateway has last read them. The caller must not change the list.
+func (r *Ruler) Groups(id tenant.ID) []*ruleset.Group {
+	return r.freshCatalog().tenants[string(id)].groups
+}
+
 func (r *Ruler) allUnsynced() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

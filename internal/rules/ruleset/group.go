@@ -95,6 +95,19 @@ func (s Selector) String() string {
 	return (&parser.VectorSelector{LabelMatchers: s.Matchers}).String()
 }
 
+// AllowsAny reports whether the selector can read one of some sorted metrics.
+func (s Selector) AllowsAny(metrics []string) bool {
+	onName := slices.DeleteFunc(slices.Clone(s.Matchers), func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })
+	if len(onName) == 1 && onName[0].Type == labels.MatchEqual {
+		_, found := slices.BinarySearch(metrics, onName[0].Value)
+		return found
+	}
+	onName = compiled(onName...)
+	return slices.ContainsFunc(metrics, func(metric string) bool {
+		return !slices.ContainsFunc(onName, func(m *labels.Matcher) bool { return !m.Matches(metric) })
+	})
+}
+
 // Compile prepares a group that ParseFile or ParseGroup has accepted.
 func Compile(ns Namespace, spec GroupSpec, since int64) *Group {
 	g := &Group{Key: Key{ns, spec.Name}, Spec: spec, Since: since}

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/tenant/limit"
 )
 
@@ -23,17 +24,28 @@ type Tenant struct {
 	AboveQuota bool  `json:"above_quota,omitempty"`
 	AboveSince int64 `json:"above_since_ms,omitempty"`
 	// Refusals has the last one of each quota, if that was in the last 15 minutes.
-	Refusals []Refusal `json:"refusals,omitempty"`
+	Refusals []Refusal    `json:"refusals,omitempty"`
+	Drops    []drop.Tally `json:"drops,omitempty"`
+	Blocked  []string     `json:"blocked_queries,omitempty"`
 }
 
 // Costs is the JSON of GET /api/v1/tenants/costs.
 type Costs struct {
+	Tenant string `json:"tenant"`
 	// Since is the time from which every gateway that answered knows what has been read.
 	Since      int64          `json:"since_ms"`
 	Metrics    []UnreadMetric `json:"unread_metrics"` // the largest first
 	Labels     []UnreadLabel  `json:"unread_labels"`  // those that would save the most first
 	Dashboards []Dashboard    `json:"dashboards"`     // the costliest first
 	Silent     []string       `json:"silent_gateways"`
+	Drops      []ProposedDrop `json:"proposed_drops"` // those that would save the most first
+}
+
+// ProposedDrop is a drop rule for an UnreadMetric that senders write.
+type ProposedDrop struct {
+	Selector string `json:"selector"`
+	Series   int64  `json:"series"`
+	Memory   int64  `json:"memory_bytes"` // of those series on all their nodes, without samples and indexes
 }
 
 // UnreadMetric is a metric that no query or rule has selected.

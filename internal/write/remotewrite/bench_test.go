@@ -72,7 +72,10 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func benchmarkBodies(b *testing.B, v Version, bodies [][]byte, connections int) {
-	r := newRig(b)
+	benchmarkOn(b, newRig(b), v, bodies, connections)
+}
+
+func benchmarkOn(b *testing.B, r rig, v Version, bodies [][]byte, connections int) {
 	r.Discard = true
 	r.Before = func(context.Context, string) error { time.Sleep(5 * time.Millisecond); return nil }
 	var samples atomic.Int64

@@ -53,6 +53,7 @@ type Keyer struct {
 	lastSource   placement.Source
 	lastShard    cluster.ShardID
 	lastNameKey  Key
+	lastSpared   bool
 	lastReplicas []labels.Label
 	streamKey    Key
 	hasStreamKey bool
@@ -138,6 +139,7 @@ func (k *Keyer) End() {
 	if !k.isOdd && k.count < MaxLabels && k.source.Metric != "" && k.placeSource() && k.keyStream() {
 		s.key = k.sum.Plus(k.lastNameKey).Plus(k.streamKey)
 		s.place = place{byKey, k.lastShard}
+		s.spared = k.lastSpared
 	}
 	k.sum = Key{}
 	k.count = 0
@@ -146,7 +148,7 @@ func (k *Keyer) End() {
 	k.replicas = k.replicas[:0]
 }
 
-// placeSource sets lastShard and lastNameKey, or reports false.
+// placeSource sets lastShard, lastNameKey and lastSpared, or reports false.
 func (k *Keyer) placeSource() bool {
 	if k.source == k.lastSource {
 		return true
@@ -164,6 +166,7 @@ func (k *Keyer) placeSource() bool {
 		k.lastSource = k.source
 		k.lastShard = shard
 		k.lastNameKey = nameKey
+		k.lastSpared = k.req.drops != nil && !k.req.drops.MayMatch(k.source.Metric)
 	}
 	return ok
 }

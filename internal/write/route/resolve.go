@@ -22,6 +22,9 @@ func (r *Request) Resolve(body Body) error {
 	r.body = body
 	r.decoded = len(r.floats)
 	r.claims.body, _ = body.(ClaimingBody)
+	if err := r.dropMatching(); err != nil {
+		return err
+	}
 	r.keyByTenant()
 	if !r.isKeyed() {
 		r.keyByOrigin()

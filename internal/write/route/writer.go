@@ -65,6 +65,7 @@ type Config struct {
 	// Tenants says whose series a request may write or delete.
 	Tenants tenant.Source
 	Quotas  Quotas // may be nil
+	Drops   Drops  // may be nil
 	Source  Source
 	Pool    Caller
 	// Memory, 1 GiB by default, bounds the bytes that requests in progress hold, as does usefulMemory.
@@ -242,6 +243,7 @@ func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Req
 	r := w.requests.Get().(*Request)
 	r.begin(w, mapAt(m, since), size, since, deadline)
 	r.scope = scope
+	r.drops = w.dropRulesOf(scope)
 	r.hungUp = ctx.Done()
 	r.setShare(max(size, leastShare))
 	r.borrowed = borrowed

@@ -64,6 +64,8 @@ type Config struct {
 	AwaitFloors func(context.Context) (recheck func() error, _ error)
 	// NoteRead is told of stored selectors, and of the labels that their results keep. It may be nil.
 	NoteRead func(ms []*labels.Matcher, kept []string, keepsAll bool)
+	// NoteDashboard is told too, if a dashboard has asked. It may be nil.
+	NoteDashboard func(dashboard string, ms []*labels.Matcher)
 	// Skew is how far the nodes' clocks, with which the windows of summaries move, are ahead of Now. It may be nil.
 	Skew func() time.Duration
 	// InDoubt returns, in order, the shards whose answers get a warning that they may be stale. It may be nil.

@@ -3,8 +3,10 @@ package engine
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -15,6 +17,9 @@ import (
 
 // noteEvery is how often Config.NoteRead is told of a query that repeats.
 const noteEvery = time.Hour
+
+// RulesDashboard and a namespace are the Request.Dashboard of a rule that the cluster evaluates.
+const RulesDashboard = "rules: "
 
 type unnotedKey struct{}
 
@@ -33,7 +38,9 @@ func (e *Engine) noteRead(ctx context.Context, scope tenant.Scope, ms []*labels.
 
 func (e *Engine) noteReads(ctx context.Context, q *query, req Request) {
 	now := e.cfg.Now().UnixMilli()
-	if now-q.lastNoted.Load() < noteEvery.Milliseconds() || !e.notes(ctx, req.scope) {
+	isDue := now-q.lastNoted.Load() >= noteEvery.Milliseconds()
+	e.noteDashboard(q, req, isDue)
+	if !isDue || !e.notes(ctx, req.scope) {
 		return
 	}
 	q.lastNoted.Store(now)
@@ -41,6 +48,22 @@ func (e *Engine) noteReads(ctx context.Context, q *query, req Request) {
 		l := part.Leaf
 		keepsAll := l.Op.PerSeries() || l.Without || l.Op == leaf.TopK || l.Op == leaf.BottomK
 		e.cfg.NoteRead(l.Matchers, slices.Concat(l.Grouping, l.Of), keepsAll)
+	}
+}
+
+// noteDashboard leaves out the cluster's own rules, whose texts say what they read.
+func (e *Engine) noteDashboard(q *query, req Request, isDue bool) {
+	isOwnRule := !req.Streamed && strings.HasPrefix(req.Dashboard, RulesDashboard)
+	if e.cfg.NoteDashboard == nil || req.Dashboard == "" || isOwnRule || req.scope == tenant.All {
+		return
+	}
+	hash := xxhash.Sum64String(req.Dashboard)
+	if q.notedFor.Load() == hash && !isDue {
+		return
+	}
+	q.notedFor.Store(hash)
+	for _, part := range q.Parts {
+		e.cfg.NoteDashboard(req.Dashboard, part.Leaf.Matchers)
 	}
 }
 

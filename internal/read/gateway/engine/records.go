@@ -39,6 +39,7 @@ type record struct {
 	history   *sched.History
 	lastAsked atomic.Int64  // in milliseconds, and not with Exact
 	lastNoted atomic.Int64  // when Config.NoteRead was told of it, in milliseconds
+	notedFor  atomic.Uint64 // a hash of the dashboard that Config.NoteDashboard was last told of
 	fetched   atomic.Int64  // one more than the bytes of its last run's large replies, or 0
 	refuted   atomic.Int64  // when the data last contradicted what its mode assumes, in milliseconds
 	width     atomic.Int64  // the most steps that are expected to fit in memory; 0 until some have not

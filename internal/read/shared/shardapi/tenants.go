@@ -67,6 +67,7 @@ type Size struct {
 	Active int64  // series whose samples are still coming
 	Live   int64  // those, and the ones that have ended and not yet retired
 	Bytes  int64  // of one copy of the shards' files, divided by live series
+	Memory int64  // of one copy of the shards' series in memory, likewise. 0.5.0 gives none.
 }
 
 // Add adds the counts of another Size.
@@ -74,6 +75,7 @@ func (s *Size) Add(other Size) {
 	s.Active += other.Active
 	s.Live += other.Live
 	s.Bytes += other.Bytes
+	s.Memory += other.Memory
 }
 
 // SumSizes adds up the sizes that have one name. The result is sorted by name.
@@ -97,4 +99,6 @@ func (s Size) append(b []byte) []byte {
 	return b
 }
 
-func readSize(r *wire.Reader) Size { return Size{r.String(), r.Varint(), r.Varint(), r.Varint()} }
+func readSize(r *wire.Reader) Size {
+	return Size{Name: r.String(), Active: r.Varint(), Live: r.Varint(), Bytes: r.Varint()}
+}

@@ -34,6 +34,7 @@
  * @typedef {{total_rules: number, failing: number, firing: number, pending: number, rules: Rule[], alerts: Alert[]}} Rules
  * @typedef {{name: string, series: number, bytes: number, samples_per_second: number, queries_per_second: number,
  *   query_seconds_per_second: number, above_quota?: boolean, refusals?: {quota: string, at_ms: number, why: string}[],
+ *   drops?: {selector: string, dropped_samples: number, last_dropped_ms?: number}[], blocked_queries?: string[],
  *   quota: {series?: number, samples_per_second?: number, retention_ms?: number}}} Tenant
  * @typedef {{type: string, matchers?: Matcher[], offset?: number, timestamp?: number | null, startOrEnd?: string | null}} Syntax
  * @typedef {{name: string, type: string, value: string}} Matcher

@@ -61,7 +61,7 @@ startQueries(poll(queriesPart, (signal) => getQueries(costlySort(), signal), sho
 const rulesPart = { name: "the rules", panels: ["alerts", "rules"], everyMs: 5000, patienceMs: 5000 };
 startRules(poll(rulesPart, (signal) => getRules(ruleSearch(), signal), showRules));
 startGrowth(poll({ name: "the series", panels: ["series"], everyMs: 60_000, patienceMs: 15_000 }, (signal) => getGrowth(countedTenant(), signal), showGrowth));
-poll({ name: "the tenants", panels: ["tenants", "refusals"], everyMs: 30_000, patienceMs: 15_000 }, getTenants, (data) => {
+poll({ name: "the tenants", panels: ["tenants", "refusals", "drops"], everyMs: 30_000, patienceMs: 15_000 }, getTenants, (data) => {
   tenants = data;
   showTenants(data);
   showOverview();

@@ -30,6 +30,23 @@ function showRefusals(tenants) {
 }
 
 /** @param {Tenant[]} tenants */
+function showDrops(tenants) {
+  const drops = tenants.flatMap(({ name, drops = [] }) => drops.map((d) => [
+    name, el("code", "", d.selector), tight(compact(d.dropped_samples)), tight(d.last_dropped_ms ? moment(d.last_dropped_ms) : ""),
+  ]));
+  const blocked = tenants.flatMap(({ name, blocked_queries = [] }) => blocked_queries.map((query) => [name, el("code", "", query)]));
+  update("drops",
+    ...listing(["Tenant", "Drop rule", "Samples dropped", "Last"], drops, "tidemark drop list"),
+    ...listing(["Tenant", "Blocked query"], blocked, "tidemark queries blocked"));
+}
+
+/** A table that is left out if it has no rows. @param {string[]} headings @param {(string | Node)[][]} rows @param {string} command */
+function listing(headings, rows, command) {
+  const more = rows.length > shown ? [el("p", "faint", `${command} lists the other ${rows.length - shown}.`)] : [];
+  return rows.length > 0 ? [table(headings, rows.slice(0, shown), ""), ...more] : [];
+}
+
+/** @param {Tenant[]} tenants */
 export function showTenants(tenants) {
   const rows = tenants.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, shown).map((t) => [
     button(t.name, t.name, () => chooseTenant(t.name)), seriesOf(t), ofQuota(t.samples_per_second, t.quota.samples_per_second), refusedOf(t),
@@ -41,4 +58,5 @@ export function showTenants(tenants) {
   update("tenants", table(headings, rows, "Nothing has been written."), ...more);
   update("tenant-names", ...tenants.map((t) => t.name).sort().map((name) => new Option(name)));
   showRefusals(tenants);
+  showDrops(tenants);
 }

@@ -1,0 +1,53 @@
+package pattern
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// Respell gives a selector one spelling of its matchers, for printing: `{job=~"api", __name__="up"}` becomes `up{job="api"}`.
+// It leaves the new matchers uncompiled.
+func Respell(s *parser.VectorSelector) {
+	var matchers, onName []*labels.Matcher
+	for _, m := range s.LabelMatchers {
+		plain := labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value}
+		if IsRegexp(m.Type) && regexp.QuoteMeta(m.Value) == m.Value {
+			plain.Type = map[labels.MatchType]labels.MatchType{labels.MatchRegexp: labels.MatchEqual, labels.MatchNotRegexp: labels.MatchNotEqual}[m.Type]
+		}
+		matchers = append(matchers, &plain)
+	}
+	slices.SortFunc(matchers, func(a, b *labels.Matcher) int { return strings.Compare(a.String(), b.String()) })
+	matchers = slices.CompactFunc(matchers, func(a, b *labels.Matcher) bool { return a.String() == b.String() })
+	for _, m := range matchers {
+		if m.Name == model.MetricNameLabel {
+			onName = append(onName, m)
+		}
+	}
+	s.LabelMatchers = matchers
+	s.Name = ""
+	if len(onName) == 1 && onName[0].Type == labels.MatchEqual && isBareName(onName[0].Value) {
+		s.Name = onName[0].Value
+	}
+}
+
+// isBareName reports whether a metric can be written before the braces. `inf` and `on` cannot.
+func isBareName(metric string) bool {
+	if !model.LegacyValidation.IsValidMetricName(metric) {
+		return false
+	}
+	var item parser.Item
+	parser.Lex(metric).NextItem(&item)
+	return item.Typ == parser.IDENTIFIER || item.Typ == parser.METRIC_IDENTIFIER
+}
+
+// SelectorText prints some matchers as Respell leaves them.
+func SelectorText(matchers []*labels.Matcher) string {
+	s := &parser.VectorSelector{LabelMatchers: matchers}
+	Respell(s)
+	return s.String()
+}

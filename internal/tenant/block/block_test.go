@@ -1,0 +1,59 @@
+package block
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAQueryIsBlockedInEachSpellingAndNoOtherIs(t *testing.T) {
+	for _, c := range []struct {
+		blocked     string
+		same, other []string
+	}{
+		{
+			`sum by (a, b) (rate(m{x="1",y=~"2|3"}[1m]))`,
+			[]string{
+				`SUM(rate(m{y=~'2|3', x="1",}[60s])) BY (b, a, a) # why`,
+				"(sum by (b,a) ((rate({__name__=`m`,x=~\"1\",y=~\"2|3\"}[60]))))",
+				`sum by ("a", b) (rate({"\x6d", "x"="1", y=~"2\x7c3"}[1m] offset 0s))`,
+			},
+			[]string{
+				`sum by (a) (rate(m{x="1",y=~"2|3"}[1m]))`, `sum without (a, b) (rate(m{x="1",y=~"2|3"}[1m]))`,
+				`sum by (a, b) (rate(m{x="1",y=~"2|3"}[2m]))`, `sum by (a, b) (rate(m{x="1",y="2|3"}[1m]))`,
+				`sum by (a, b) (rate(m{x="1",y=~"2|3"}[1m])) > 1`, `sum by (a, b) (rate(m{x="1",y=~"2|3"}[1m]`,
+			},
+		},
+		{`a + b * c`, []string{`(a) + ((b) * c)`}, []string{`(a + b) * c`}},
+		{`a - b - c`, []string{`(a - b) - c`}, []string{`a - (b - c)`}},
+		{`-2 ^ a`, []string{`-(2 ^ a)`}, []string{`(-2) ^ a`}},
+		{`a * on (x, y) group_left (p, q) b > 1e3`, []string{`(a*ON(y,x)GROUP_LEFT(q,p)b)>1000.0`}, []string{`a * on (x, y) group_right (p, q) b > 1e3`}},
+		{`max_over_time((a + b)[1h:]) > 60`, []string{`max_over_time(((a) + b)[60m:]) > 1m`}, []string{`max_over_time((a + b)[1h:1m]) > 60`}},
+		{`vector(1)`, []string{`vector( 1.0 )`}, []string{`vector(2)`}},
+	} {
+		query, err := Parse(c.blocked)
+		require.NoError(t, err)
+		for _, text := range append(c.same, c.blocked, query.Text) {
+			require.True(t, Queries{query}.Has(text), text)
+		}
+		for _, text := range c.other {
+			require.False(t, Queries{query}.Has(text), text)
+		}
+	}
+}
+
+func FuzzTheStoredTextBlocksTheQuery(f *testing.F) {
+	for _, seed := range []string{`(-2) ^ -a`, `- - a`, `+a`, `topk(1, {"on"} @ end())`, `info(a, {b=~"c"})`, `(a offset 1m)[5m:] offset -1m`, `"text"`, `(-0) ^ 2`} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		query, err := Parse(text)
+		if err != nil {
+			return
+		}
+		stored, err := Parse(query.Text)
+		require.NoError(t, err)
+		require.Equal(t, query.Text, stored.Text)
+		require.True(t, Queries{stored}.Has(text))
+	})
+}

@@ -1,0 +1,117 @@
+package route
+
+import (
+	"context"
+	"slices"
+
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/drop"
+)
+
+// A series that one of its tenant's drop rules matches leaves the request before anything is counted or looked up, as if its sender
+// had left it out. Loads and computed series are never dropped: a restore must bring back what was stored before the rule.
+
+// Drops has the tenants' drop rules.
+type Drops interface {
+	// DropRules returns nil if a tenant has none.
+	DropRules(tenant.ID) *drop.Rules
+	// ConfirmDrops fails if one of the rules may have been removed. The samples that it would discard are wanted by then.
+	ConfirmDrops(context.Context, tenant.ID, *drop.Rules) error
+}
+
+// dropRulesOf returns those that a request goes by from its start to its end, or nil.
+func (w *Writer) dropRulesOf(scope tenant.Scope) *drop.Rules {
+	id, err := scope.One()
+	if err != nil || w.cfg.Drops == nil {
+		return nil
+	}
+	return w.cfg.Drops.DropRules(id)
+}
+
+// dropMatching takes out the series that a drop rule matches, with their samples and exemplars.
+func (r *Request) dropMatching() error {
+	if r.drops == nil || r.history || r.notes != nil || !r.canWait() {
+		return nil
+	}
+	if !r.isKeyed() {
+		r.readReplicaLabels()
+	}
+	var matched []*drop.Rule // by series
+	for i := range r.series {
+		if r.series[i].spared {
+			continue
+		}
+		if rule := r.dropRuleOf(r.series[i].token); rule != nil {
+			if matched == nil {
+				matched = make([]*drop.Rule, len(r.series))
+			}
+			matched[i] = rule
+		}
+	}
+	exemplars := len(r.exemplars.tokens)
+	r.exemplars.tokens = slices.DeleteFunc(r.exemplars.tokens, func(token uint32) bool { return r.dropRuleOf(token) != nil })
+	if matched == nil && len(r.exemplars.tokens) == exemplars {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(r.w.ctx, r.deadline)
+	defer cancel()
+	if err := r.w.cfg.Drops.ConfirmDrops(ctx, tenant.ID(r.scope), r.drops); err != nil {
+		return err
+	}
+	if matched != nil {
+		r.discard(matched)
+	}
+	return nil
+}
+
+// dropRuleOf returns nil also if the series' labels cannot be read, which Resolve reports later.
+func (r *Request) dropRuleOf(token uint32) *drop.Rule {
+	if r.labelsOf(&series{token: token}) != nil {
+		return nil
+	}
+	return r.drops.Match(r.list)
+}
+
+// discard removes each series that has a rule, and counts its samples for that rule.
+func (r *Request) discard(matched []*drop.Rule) {
+	moved := make([]uint32, len(r.series)) // the new index of each series that stays
+	kept := r.series[:0]
+	for i, s := range r.series {
+		if matched[i] == nil {
+			moved[i] = uint32(len(kept))
+			kept = append(kept, s)
+		}
+	}
+	r.keyer.labelBytes = r.keyer.labelBytes * int64(len(kept)) / int64(len(r.series))
+	r.series = kept
+
+	counts := map[*drop.Rule]int{}
+	stays := func(series *uint32) bool {
+		if rule := matched[*series]; rule != nil {
+			counts[rule]++
+			return false
+		}
+		*series = moved[*series]
+		return true
+	}
+	floatsBefore := make([]uint32, len(r.floats)+1) // how many of the first so many floats stay
+	floats := r.floats[:0]
+	for i, s := range r.floats {
+		if stays(&s.series) {
+			floats = append(floats, s)
+		}
+		floatsBefore[i+1] = uint32(len(floats))
+	}
+	histograms := r.histograms[:0]
+	for _, s := range r.histograms {
+		if stays(&s.series) {
+			s.after = floatsBefore[min(int(s.after), len(r.floats))]
+			histograms = append(histograms, s)
+		}
+	}
+	r.floats = floats
+	r.histograms = histograms
+	for rule, samples := range counts {
+		rule.Count(samples, r.w.cfg.Now())
+	}
+}
