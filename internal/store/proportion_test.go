@@ -77,6 +77,8 @@ func choiceOf(n int, value func(i int) string) string {
 func TestASelectorCostsTheSameInAFleetTenTimesAsLarge(t *testing.T) {
 	selectors := map[string]string{
 		"an equality":                  `cpu{job="job7"}`,
+		"a wide one beside that":       `cpu{container="main", job="job7"}`,
+		"a wide one beside a prefix":   `cpu{container="main", pod=~"svc7-.*"}`,
 		"a list":                       `cpu{job=~"job7|job8"}`,
 		"inequalities beside that":     `cpu{job="job7", pod!="", container!~"POD|", instance=~".+", namespace=~".*"}`,
 		"a prefix":                     `cpu{pod=~"svc7-.*"}`,

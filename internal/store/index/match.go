@@ -82,16 +82,10 @@ func seriesIn(hits []Hit) (series int) {
 
 // narrowest resolves the terms that are worth it, and returns the one that reaches the fewest rows, or nil.
 func narrowest(terms []term, ts *Trials) (best *term) {
-	effort := func(t *term) int {
-		switch o := t.outline; {
-		case o.Listed && !o.Negated:
-			return len(o.Values)
-		case o.Prefixes != nil && !o.Negated:
-			return min(len(o.Prefixes)+maxUnsorted, t.len())
-		}
-		return t.len()
+	for k := range terms {
+		terms[k].effort = terms[k].guessEffort()
 	}
-	slices.SortFunc(terms, func(a, b term) int { return effort(&a) - effort(&b) })
+	slices.SortFunc(terms, func(a, b term) int { return a.effort - b.effort })
 	for k := range terms {
 		t := &terms[k]
 		limit := math.MaxInt
@@ -105,7 +99,16 @@ func narrowest(terms []term, ts *Trials) (best *term) {
 		if ts != nil && len(ts.unsorted) > 0 { // Once its values are sorted, this term may spare the others their work.
 			return nil
 		}
-		if t.resolved && !t.inverted && (best == nil || t.reach < best.reach) {
+		if !t.resolved || t.inverted {
+			continue
+		}
+		rows := len(t.table.rows)
+		if best != nil {
+			rows = best.reach
+		}
+		t.measure(rows)
+		ts.count(t.reach)
+		if best == nil || t.reach < best.reach {
 			best = t
 		}
 	}

@@ -16,10 +16,12 @@ type term struct {
 	matcher *labels.Matcher
 	outline *pattern.Outline
 
+	effort int
+
 	// Once a term is resolved, it accepts the values with these codes, or if it is inverted all the others.
 	resolved, inverted bool
 	codes              []int32  // sorted
-	reach              int      // at least the rows that it accepts, or as many as the table has
+	reach              int      // at least the rows that it accepts, unless another term is narrower
 	bitmap             []uint64 // of the codes that it accepts, once that is needed
 }
 
@@ -28,13 +30,32 @@ func (t *term) resolve(codes []int32, inverted bool) {
 	t.codes = slices.Compact(codes)
 	t.resolved = true
 	t.inverted = inverted
-	rows := len(t.table.rows)
-	if inverted {
-		t.reach = rows
+}
+
+// measure sets the reach of a term that is resolved and not inverted. It stops counting at limit.
+func (t *term) measure(limit int) {
+	for k := 0; k < len(t.codes) && t.reach < limit; k++ {
+		t.reach = min(t.reach+t.column.reach(t.table, t.codes[k], limit-t.reach), limit)
 	}
-	for k := 0; k < len(t.codes) && t.reach < rows; k++ {
-		t.reach = min(t.reach+t.column.reach(t.table, t.codes[k], rows), rows)
+}
+
+// guessEffort returns about how many values and rows it takes to resolve and measure a term.
+func (t *term) guessEffort() int {
+	rowsEach := len(t.table.rows)/max(t.len(), 1) + 1
+	switch o := t.outline; {
+	case o.Negated:
+	case o.Listed && len(o.Values) == 1:
+		code := *t.probe(o.Values[0]) - 1
+		if code < 0 {
+			return 0
+		}
+		return int(t.bases.chain(code).count + t.lanes.chain(code).count)
+	case o.Listed:
+		return len(o.Values) * rowsEach
+	case o.Prefixes != nil:
+		return min(len(o.Prefixes)+maxUnsorted, t.len()) + rowsEach
 	}
+	return t.len() + rowsEach
 }
 
 // narrow resolves a term if that looks at no more than limit values.
