@@ -110,6 +110,7 @@ type Engine struct {
 	large          largeQueue
 	widest         int // the most steps to evaluate at once, however little memory they take
 	breadths       breadths
+	joinClasses    joinClasses
 	leastExchanged int64
 	leastDelegated int64
 	leastPatched   int64

@@ -127,6 +127,22 @@ func TestASmallJoinTakesOneRound(t *testing.T) {
 	require.Equal(t, 1, g.total("engine_shard_joins"), "only while its size is unknown")
 }
 
+func TestAJoinThatMergesNoGroupsTakesOneRound(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	for pod := range 8000 {
+		w.load(noon, fmt.Sprintf(`m{pod="%d"} 2`, pod))
+		w.load(noon, fmt.Sprintf(`info{pod="%d",node="%[1]d",version="%d"} 1`, pod, pod%3))
+	}
+	for label, onShards := range map[string]int{"node": 1, "version": 3} {
+		g := w.gateway(engine.Config{})
+		for i := range 3 {
+			g.check(engine.Request{Query: fmt.Sprintf(`sum by (%s) (m * on (pod) group_left (%[1]s) info) + %d`, label, i), End: noon})
+		}
+		require.Equal(t, onShards, g.total("engine_shard_joins"), label)
+	}
+}
+
 // The info side comes from a summary of version 1, and then the other side from a node that is still at version 0.
 func TestBothRoundsOfAJoinHaveOneVersion(t *testing.T) {
 	w := churnWorld(t)

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/gather"
@@ -132,6 +135,7 @@ func (r *run) send(p *pass, j split.Join) {
 	if p.keys == nil {
 		p.keys = map[int]int{}
 	}
+	r.e.joinClasses.note(r.shapeOf(j), len(classes), r.now)
 	for _, i := range j.Parts {
 		r.reads[i].Join = join
 		p.keys[i] = len(info.Matrix)
@@ -147,13 +151,49 @@ func (r *run) pays(j split.Join, steps int) bool {
 		return false
 	}
 	keys, known := r.sizeOf(j.Info)
+	// A class comes back as a group or more, and is about as much work again to make. With a class for each pod, nothing is gained.
+	classes := r.e.joinClasses.of(r.shapeOf(j), r.now)
 	gain := int64(0)
 	for _, i := range j.Parts {
 		series, seen := r.sizeOf(i)
 		nodes := min(len(r.m.Members), r.m.Directory().SpreadOf(r.reads[i].Leaf.Metric()))
-		gain, known = gain+series*int64(seriesCost+stepCost*steps)-keys*int64(keyCost*nodes), known && seen
+		gain += (series-2*min(classes, keys))*int64(seriesCost+stepCost*steps) - keys*int64(keyCost*nodes)
+		known = known && seen
 	}
 	return (known && gain > r.e.leastGain) || (!known && !r.e.admission.OfStorm(r.q.history))
+}
+
+// shapeOf hashes what decides how many classes a join has, without the values that a dashboard's variables fill in.
+func (r *run) shapeOf(j split.Join) uint64 {
+	h := gather.SelectorShape(r.q.Parts[j.Info].Leaf)
+	for _, names := range [][]string{j.On, j.Spent, j.Include} {
+		h *= 31
+		for _, name := range names {
+			h = h*31 + xxhash.Sum64String(name)
+		}
+	}
+	return h
+}
+
+// joinClasses remembers for a while how many classes the joins on the shards had, by their shapes. Only such a join counts them.
+type joinClasses [1 << 10]atomic.Pointer[classCount]
+
+type classCount struct {
+	shape   uint64
+	classes int64
+	at      time.Time
+}
+
+func (c *joinClasses) note(shape uint64, classes int, now time.Time) {
+	c[shape%uint64(len(c))].Store(&classCount{shape, int64(classes), now})
+}
+
+// of returns 0 if it does not know.
+func (c *joinClasses) of(shape uint64, now time.Time) int64 {
+	if known := c[shape%uint64(len(c))].Load(); known != nil && known.shape == shape && now.Sub(known.at) < time.Hour {
+		return known.classes
+	}
+	return 0
 }
 
 // sizeOf returns how many series a leaf had when it, or one like it, was last read.
