@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
@@ -55,8 +54,7 @@ func (g *gateway) together(reqs []engine.Request) []*engine.Result {
 
 func TestRulesOfDifferentMillisecondsWaitForNoRound(t *testing.T) {
 	w, _ := hotWorld(t)
-	reg := prometheus.NewRegistry()
-	g := w.gateway(engine.Config{Registerer: reg})
+	g := w.gateway(engine.Config{})
 	var reqs []engine.Request
 	for i := range int64(300) {
 		reqs = append(reqs, engine.Request{Query: fmt.Sprintf(`sum by (code) (g{pod="p.%d"})`, i%pods), End: noon - 1 - i})
@@ -64,7 +62,7 @@ func TestRulesOfDifferentMillisecondsWaitForNoRound(t *testing.T) {
 	for _, res := range g.together(reqs) {
 		require.Equal(t, engine.PathSummary, res.Trace.Leaves[0].Path)
 	}
-	require.NoError(t, testutil.GatherAndCompare(reg, strings.NewReader(`
+	require.NoError(t, testutil.GatherAndCompare(g.registry, strings.NewReader(`
 # HELP tidemark_gather_shared_reads_total Reads of a hot summary that shared a round with other queries.
 # TYPE tidemark_gather_shared_reads_total counter
 tidemark_gather_shared_reads_total 0
