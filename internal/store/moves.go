@@ -235,6 +235,16 @@ func (v moveSource) EachSeries(metric string, in segment.Range, allLive bool, vi
 	}
 }
 
+func (v moveSource) LiveLabels(series segment.Key) (labels.Labels, bool) {
+	v.sh.mu.RLock()
+	defer v.sh.mu.RUnlock()
+	slot, live := v.sh.live.find(series)
+	if !live {
+		return labels.EmptyLabels(), false
+	}
+	return v.sh.live.labels(slot), true
+}
+
 func (v moveSource) Replicas(series segment.Key, in segment.Range) (names []string, _ error) {
 	replicas, err := v.sh.namedReplicas(series, in)
 	for _, r := range replicas {

@@ -38,6 +38,8 @@ type Source interface {
 	// EachSeries visits those of a metric that may have samples in a range, and with allLive every live one. A series that has
 	// retired comes with a time after which it has no sample, and a live one with ended false.
 	EachSeries(metric string, in segment.Range, allLive bool, visit func(key segment.Key, lset labels.Labels, ended bool, last int64) error) error
+	// LiveLabels returns those of a series, unless it has retired.
+	LiveLabels(series segment.Key) (_ labels.Labels, live bool)
 	// Replicas names those that may have samples of a series in a range.
 	Replicas(series segment.Key, in segment.Range) ([]string, error)
 	// Load replaces dst with the samples of a stream, whether its series shows them or not.
@@ -138,16 +140,45 @@ func (s *Slice) copyWritten(c *copier) error {
 	if !s.tapped {
 		return c.copySelected(s.metric, segment.Range{MinT: min(s.oldest, passed), MaxT: passed})
 	}
+	retired := map[segment.Key]segment.Range{}
 	for _, touched := range inKeyOrder(s.written) {
 		if touched.MinT > passed {
 			continue
 		}
 		in := segment.Range{MinT: touched.MinT, MaxT: min(touched.MaxT, passed)}
-		if err := c.copySeries(touched.key, touched.lset, in, false); err != nil {
+		lset, live := c.source.LiveLabels(touched.key)
+		if !live {
+			if earlier, isKnown := retired[touched.key]; isKnown {
+				in = in.Hull(earlier)
+			}
+			retired[touched.key] = in
+			continue
+		}
+		if err := c.copySeries(touched.key, lset, in, false); err != nil {
 			return err
 		}
 	}
-	return nil
+	return c.copyRetired(s.metric, retired)
+}
+
+// copyRetired copies series that have retired since they were written. Only a walk through the metric finds their labels.
+func (c *copier) copyRetired(metric string, retired map[segment.Key]segment.Range) error {
+	// The walk goes by the samples that a series shows, and a pair may show a neighbour in place of the one that was written.
+	const margin = 3600_000
+	if len(retired) == 0 {
+		return nil
+	}
+	all := segment.Range{MinT: math.MaxInt64, MaxT: math.MinInt64}
+	for _, in := range retired {
+		all.MinT = min(all.MinT, max(in.MinT, math.MinInt64+margin)-margin)
+		all.MaxT = max(all.MaxT, min(in.MaxT, math.MaxInt64-margin)+margin)
+	}
+	return c.source.EachSeries(metric, all, false, func(key segment.Key, lset labels.Labels, _ bool, _ int64) error {
+		if in, isWanted := retired[key]; isWanted {
+			return c.copySeries(key, lset, in, false)
+		}
+		return nil
+	})
 }
 
 func (s *Slice) copyExemplars(c *copier) error {

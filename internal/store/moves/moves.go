@@ -36,7 +36,6 @@ type Shard interface {
 	Find(key segment.Key) (slot uint32, live bool)
 	// SeriesKey returns the slot and the key of a ref's series, which for a stream is the series that it is of.
 	SeriesKey(ref batch.Ref) (slot uint32, key segment.Key, live bool)
-	Labels(slot uint32) labels.Labels
 	Value(slot uint32, label string) string
 
 	// StoreLoad stores the Samples of the step in an entry. It returns false if anything could not be stored as the source has it.

@@ -301,6 +301,27 @@ func TestALargeSliceComesInParts(t *testing.T) {
 }
 
 // Series have from one sample to thousands in a slice, so some go packed, some plain and some both ways.
+// The tap has only the keys of what was written, and the store finds only a live series by its key.
+func TestSeriesThatRetireBetweenTwoCopiesMoveWithTheirLastSamples(t *testing.T) {
+	c, at := newMoving(t), hoursAgo(1)
+	scrape := func() {
+		at += 15_000
+		for i := range 12 {
+			c.append(ofInstance("m", i), at)
+			c.append(labels.FromStrings("__name__", "m", "instance", strconv.Itoa(i), "born", strconv.FormatInt(at, 10)), at)
+		}
+	}
+	scrape()
+	c.between = func(call widen.Call) {
+		if call.Action == widen.Copy && c.takesWrites(call) {
+			scrape()
+			c.shards[call.Shard].RetireAll()
+		}
+	}
+	require.True(t, c.drive(c.plan("m")))
+	c.requireSame()
+}
+
 func TestOddFloatsMoveBitForBit(t *testing.T) {
 	odd := []float64{math.Float64frombits(value.StaleNaN), math.NaN(), math.Copysign(0, -1), math.Inf(1), 1 << 53, -1 << 63, math.MaxFloat64, 5e-324}
 	for seed := range *seeds {

@@ -2,7 +2,6 @@ package moves
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -33,25 +32,28 @@ type tap struct {
 
 // A period is what the entries after an index have written, up to the next period. It never changes once that has begun.
 type period struct {
-	after     uint64
-	series    map[segment.Key]*touchedSeries
+	after uint64
+	// series has the range within which each has been offered samples, in any of its streams. It has no labels, which
+	// would take 2 GB for the four million series of a large source.
+	series    map[segment.Key]segment.Range
 	exemplars []exemplar.Series
 }
 
-// touchedSeries has been offered samples within a range, in any of its streams.
 type touchedSeries struct {
 	segment.Range
-	key  segment.Key
-	lset labels.Labels
+	key segment.Key
 }
 
 // inKeyOrder lists the series of some periods with siblings together, and a series' older samples first. The source then reads
 // each tile while it is in the cache, and a target fills one strip at a time.
-func inKeyOrder(periods []*period) (all []*touchedSeries) {
+func inKeyOrder(periods []*period) (all []touchedSeries) {
 	for _, p := range periods {
-		all = slices.AppendSeq(all, maps.Values(p.series))
+		all = slices.Grow(all, len(p.series))
+		for key, in := range p.series {
+			all = append(all, touchedSeries{in, key})
+		}
 	}
-	slices.SortFunc(all, func(a, b *touchedSeries) int { return cmp.Or(a.key.Compare(b.key), cmp.Compare(a.MinT, b.MinT)) })
+	slices.SortFunc(all, func(a, b touchedSeries) int { return cmp.Or(a.key.Compare(b.key), cmp.Compare(a.MinT, b.MinT)) })
 	return all
 }
 
@@ -68,7 +70,7 @@ func (mv *Mover) cutTap(metric string, since uint64) (t *tap, written []*period,
 	}
 	t.usedAt = time.Now()
 	if n := len(t.periods); n == 0 || t.periods[n-1].after < mv.shard.Last().Index {
-		t.periods = append(t.periods, &period{after: mv.shard.Last().Index, series: map[segment.Key]*touchedSeries{}})
+		t.periods = append(t.periods, &period{after: mv.shard.Last().Index, series: map[segment.Key]segment.Range{}})
 	}
 	for len(t.periods) > 1 && t.periods[1].after <= since {
 		t.periods = slices.Delete(t.periods, 0, 1)
@@ -112,11 +114,11 @@ func (t *tap) note(shard Shard, ref batch.Ref, at int64) {
 	if !live || key.Metric() != t.hash {
 		return
 	}
-	instant := segment.Instant(at)
-	if touched := t.open().series[key]; touched != nil {
-		touched.Range = touched.Hull(instant)
+	series := t.open().series
+	if in, isKnown := series[key]; isKnown {
+		series[key] = in.Hull(segment.Instant(at))
 	} else if shard.Value(slot, segment.NameLabel) == t.metric {
-		t.open().series[key] = &touchedSeries{instant, key, shard.Labels(slot)}
+		series[key] = segment.Instant(at)
 	}
 }
 
