@@ -84,7 +84,34 @@ type firstScrape struct {
 	peers         int     // the most of any node
 }
 
-func (s *sampledEstate) placeOn(layout placement.Layout, nodes int, memory int64) (f firstScrape) {
+func (s *sampledEstate) placeOn(layout placement.Layout, nodes int, memory int64) firstScrape {
+	return s.placeAndThen(layout, nodes, memory, func(*cluster.Map, []int64, []int64) {})
+}
+
+// settle lets the balancer work until it is content, with reads that take a core of a mean node. Copies take one round.
+func settle(m *cluster.Map, loads, reads []int64) {
+	r := assign.Reports{Loads: loads, HeatLasts: true, Steady: true, Capacities: map[cluster.ID]cluster.Capacity{}}
+	r.Warm = func(cluster.ID, cluster.ShardID) bool { return true }
+	var total int64
+	for _, n := range reads {
+		total += n
+	}
+	for _, n := range reads {
+		r.Heat = append(r.Heat, n*1e6*int64(len(m.Members))/total)
+	}
+	for id := range m.Members {
+		r.Capacities[id] = cluster.Capacity{MaxSeries: 1e10, FreeBytes: 1e12}
+	}
+	for before := (*cluster.Map)(nil); !m.Equal(before); {
+		before = m.Clone()
+		for i := range m.Shards {
+			m.Shards[i].View = cluster.View{Epoch: 1, InSync: m.Shards[i].Replicas}
+		}
+		assign.Next(m, r)
+	}
+}
+
+func (s *sampledEstate) placeAndThen(layout placement.Layout, nodes int, memory int64, then func(m *cluster.Map, loads, reads []int64)) (f firstScrape) {
 	m := &cluster.Map{Layout: layout, Members: map[cluster.ID]cluster.Member{}}
 	for i := range nodes {
 		id := cluster.ID(fmt.Sprint("node-", i))
@@ -109,6 +136,7 @@ func (s *sampledEstate) placeOn(layout placement.Layout, nodes int, memory int64
 			heats[shardOf[i]] += s.oneIn
 		}
 	}
+	then(m, loads, heats)
 	f.series = skewOf(m, loads, assign.MaxCopies)
 	f.reads = skewOf(m, heats, 2)
 	f.largestShard = slices.Max(loads)
@@ -155,6 +183,8 @@ func TestRaceOfLayoutsOnTheEstate(t *testing.T) {
 	}
 	s := sampleEstate(t, *estateSeed, *estateScale, 500_000, 4000)
 	for _, nodes := range []int{6, 9, 18, 30, 60, 75, 90} {
+		t.Logf("%2d nodes, as grown from three, settled: %v", nodes, s.placeAndThen(placement.Default(), nodes, 0, settle))
+		t.Logf("%2d nodes, as founded, settled:          %v", nodes, s.placeAndThen(placement.Default().ForDense(nodes), nodes, largeNode, settle))
 		for _, spread := range []int{8, 16, 24, 32, 48, 64} {
 			layout := placement.Default()
 			layout.Spread = spread

@@ -85,15 +85,15 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 
 	_ = os.Remove(filepath.Join(p.Dir, "summaries")) // Releases up to 0.3.0 saved them there.
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
+	effort := newEffortMeter(time.Now(), processCPU())
 	keeper := summary.New(summary.Config{
-		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, Upkeep: budget.Upkeep, BackfillLimit: cfg.BackfillLimit,
+		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, Upkeep: budget.Upkeep, BackfillLimit: cfg.BackfillLimit, OnWork: effort.keep,
 		Spare:     func() int64 { return summaryBudget(cfg.Memory, shards.HeldMemory()) - budget.Bytes },
 		SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
 		Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	shards.SetWarmth(keeper.CoversCopies)
-	effort := newEffortMeter(time.Now(), processCPU())
 	reads := serve.New(serve.Config{
 		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Map: agent.Map, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
 		Shared: func() int64 { return queryBudget(cfg.Memory, shards.HeldMemory(), keeper.Bytes()) },

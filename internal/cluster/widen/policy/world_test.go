@@ -16,7 +16,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen/policy"
 )
 
-// weight is how many series each label set of a world stands for.
+// weight is how many series each label set of a world stands for at first.
 const weight = 100
 
 // A world runs the policy beside package assign. Copies and moves take one round.
@@ -25,13 +25,14 @@ type world struct {
 	m         *cluster.Map
 	series    map[string][]labels.Labels
 	parts     map[string]map[cluster.ShardID]int64
+	weight    int64
 	maxSeries int64
 	moves     int
 	refusals  []error
 }
 
 func newWorld(t *testing.T, layout placement.Layout, nodes int) *world {
-	w := &world{t: t, series: map[string][]labels.Labels{}, parts: map[string]map[cluster.ShardID]int64{}, maxSeries: 100_000_000}
+	w := &world{t: t, series: map[string][]labels.Labels{}, parts: map[string]map[cluster.ShardID]int64{}, weight: weight, maxSeries: 100_000_000}
 	w.m = &cluster.Map{Layout: layout, Members: map[cluster.ID]cluster.Member{}}
 	w.growTo(nodes)
 	assign.First(w.m)
@@ -72,7 +73,7 @@ func (w *world) partsOf(metric string) map[cluster.ShardID]int64 {
 	if w.parts[metric] == nil {
 		w.parts[metric] = map[cluster.ShardID]int64{}
 		for _, ls := range w.series[metric] {
-			w.parts[metric][w.m.ShardOf(ls)] += weight
+			w.parts[metric][w.m.ShardOf(ls)] += w.weight
 		}
 	}
 	return w.parts[metric]
@@ -110,10 +111,10 @@ func (w *world) census(metric string) (total policy.Census) {
 	}
 	for _, c := range counters {
 		census := c.Census()
-		census.LargestPart *= weight
+		census.LargestPart *= w.weight
 		for i := range census.Sources {
-			census.Sources[i].Series *= weight
-			census.Sources[i].LargestPod *= weight
+			census.Sources[i].Series *= w.weight
+			census.Sources[i].LargestPod *= w.weight
 		}
 		total = total.Plus(census)
 	}

@@ -43,8 +43,10 @@ const (
 	maxSightings = 8 << 20
 	// A pod with more than maxSources jobs and instances counts as being anywhere.
 	maxSources = 16
-	// listPause is the least time between two tries to list a metric.
-	listPause = 10 * time.Second
+	// listPause is the least time between two tries to list a metric. After quickTries that fail it doubles, up to mostDoublings times.
+	// A metric that is too large to list in time would otherwise keep all its shards busy for good.
+	listPause                 = 10 * time.Second
+	quickTries, mostDoublings = 6, 8
 )
 
 // Index is one gateway's knowledge. The zero value knows nothing.
@@ -60,7 +62,7 @@ type Index struct {
 	began      time.Duration        // the present generation
 	news       [2]map[uint64][]item // by the pod's name, of this generation and the last
 	lists      map[string]*list     // by metric
-	tried      map[string]time.Duration
+	tried      map[string]try
 	sightings  int
 	metrics    metricsState
 	epochs     atomic.Pointer[Epochs] // replaced under mu
@@ -68,6 +70,22 @@ type Index struct {
 	// recalls has, for each shard, when the news last told of its recall. lastRecall is the latest of those.
 	recalls    map[cluster.ShardID]uint64
 	lastRecall uint64
+}
+
+// A try is the last to list a metric.
+type try struct {
+	at    time.Duration
+	count int // since the last list
+}
+
+func (t try) pause() time.Duration {
+	return listPause << min(max(t.count-quickTries, 0), mostDoublings)
+}
+
+func (x *Index) noteListedLocked(metric string) {
+	if last, hasTried := x.tried[metric]; hasTried {
+		x.tried[metric] = try{at: last.at}
+	}
 }
 
 type item struct {
@@ -176,8 +194,8 @@ func (x *Index) age(now time.Duration) {
 			delete(x.lists, metric)
 		}
 	}
-	for metric, at := range x.tried {
-		if now-at >= listPause {
+	for metric, last := range x.tried {
+		if now-last.at >= 2*last.pause() {
 			delete(x.tried, metric)
 		}
 	}
@@ -190,13 +208,17 @@ func (x *Index) keeps(l *list) bool { return l.generation+1 >= x.generation }
 func (x *Index) Claim(metric string, now time.Duration) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if at, ok := x.tried[metric]; (ok && now-at < listPause) || (x.sightings >= maxSightings && x.lists[metric] == nil) {
+	last, hasTried := x.tried[metric]
+	if hasTried && now-last.at < last.pause() {
+		return false
+	}
+	if x.sightings >= maxSightings && x.lists[metric] == nil {
 		return false
 	}
 	if x.tried == nil {
-		x.tried, x.lists = map[string]time.Duration{}, map[string]*list{}
+		x.tried, x.lists = map[string]try{}, map[string]*list{}
 	}
-	x.tried[metric] = now
+	x.tried[metric] = try{now, last.count + 1}
 	return true
 }
 
@@ -211,6 +233,7 @@ func (x *Index) List(d cluster.Directory, metric string, from int64) func([]shar
 		l.sightings = sightings
 		x.mu.Lock()
 		defer x.mu.Unlock()
+		x.noteListedLocked(metric)
 		if !x.keeps(l) {
 			return
 		}

@@ -265,3 +265,19 @@ func TestNewsThatIsTooLongIsAGap(t *testing.T) {
 	_, _, ok = sh.News(cluster.Position{Epoch: second.Epoch + 1, Index: second.Index})
 	require.False(t, ok, "a position on another branch of the log")
 }
+
+func TestAListThatKeepsFailingIsTriedEverMoreSeldom(t *testing.T) {
+	var x hint.Index
+	tries, last := 0, time.Duration(0)
+	for now := time.Duration(0); now < 2*time.Hour; now += time.Second {
+		if x.Claim("huge", now) {
+			tries++
+			last = now
+		}
+	}
+	require.Less(t, tries, 20)
+
+	x.List(cluster.NewDirectory(placement.Default()), "huge", 0)(nil)
+	require.False(t, x.Claim("huge", last+9*time.Second))
+	require.True(t, x.Claim("huge", last+10*time.Second))
+}

@@ -77,6 +77,9 @@ func (x *Index) ListMetrics(now time.Duration) func(*Metrics) {
 		}
 		x.mu.Lock()
 		defer x.mu.Unlock()
+		if list != nil {
+			x.noteListedLocked("")
+		}
 		if x.metrics.listing != listing {
 			return
 		}

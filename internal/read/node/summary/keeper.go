@@ -46,6 +46,8 @@ type Config struct {
 	Spare   func() int64     // further bytes that they may use for now, or fewer if negative; asked at each tick, and may be nil
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
+	// OnWork, if set, is told what each piece of upkeep or warm-up has cost.
+	OnWork func(shard cluster.ShardID, worked time.Duration)
 	// SpillFile is a file for old stored steps, of up to SpillBytes. With none, all stay in memory, and none outlast the keeper.
 	SpillFile  string
 	SpillBytes int64

@@ -14,6 +14,10 @@ var errSpoiled = fmt.Errorf("%w, since work on it has failed", serve.ErrSummaryL
 
 // workOn runs some work on a feed, and takes over its scratch.
 func (k *Keeper) workOn(f *feed, sc *scratch, work func(*scratch)) {
+	if w := sc.worker; w != nil && k.cfg.OnWork != nil {
+		before := w.Worked()
+		defer func() { k.cfg.OnWork(f.shard.id, w.Worked()-before) }()
+	}
 	if k.guard.Run(k.cfg.Logger, func() { work(sc) }) == nil {
 		sc.release()
 		return
