@@ -57,7 +57,7 @@ func (sh *Shard) EachTotals(r *TotalsReader, strips []Strip, mint, maxt int64, v
 				if err := r.total(i); err != nil {
 					return err
 				}
-				visit(first+i, sr.Mask&^r.totals.Failed&^r.totals.Unlisted)
+				visit(first+i, r.totals.Settled(sr.Mask))
 			}
 			r.inner.end()
 			runtime.KeepAlive(sr.files)

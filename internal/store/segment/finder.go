@@ -189,16 +189,19 @@ func (f *Finder) settle(series []Sought) error {
 	return nil
 }
 
+func (f *Finder) coversFile() bool { return f.from == 0 && f.to == 1 }
+
 func (f *Finder) prefetchDirectory(at uint32) {
-	if f.WantsRows {
+	if f.WantsRows && len(f.s.totals.slots) > 0 && f.coversFile() { // It will probably not need the directory.
 		f.s.totals.prefetchSlot(at)
+		return
 	}
 	block.PrefetchDirectory(f.data, int(at), int(f.blocks))
 }
 
 // prefetchBlocks asks for what the directories point to, or for the rows that take its place.
 func (f *Finder) prefetchBlocks() {
-	timeline, whole := 0, f.from == 0 && f.to == 1
+	timeline, whole := 0, f.coversFile()
 	for _, at := range f.found {
 		if at == 0 {
 			continue

@@ -14,13 +14,17 @@ import (
 type Totals struct {
 	Want      block.Want
 	EndsOnly  bool // Min, Max and Sum are not wanted
-	MostDrops int  // of one lane
+	MostDrops int  // that are listed of one lane; at least sumDropsFrom
 
 	Lanes [lane.Count]block.Stats
 	// Failed is the lanes that have a histogram, a value that is not finite, or samples out of order. Their Lanes are void.
 	Failed lane.Mask
-	// Unlisted is the lanes with more than MostDrops, such as a gauge's. Only their Drops are void.
+	// Unlisted is the lanes with too many drops, such as a gauge's. Only their Drops are void.
 	Unlisted lane.Mask
+
+	// summed is the lanes in whose Drops one whole number stands for several, as for a pod that keeps crashing.
+	summed lane.Mask
+	drops  [lane.Count]int // how many each lane has had, or fewer after AddRow
 
 	// Scratch.
 	tile    tile.Tile
@@ -51,6 +55,8 @@ func (ls *Lanes) inFile() (m lane.Mask) {
 func (t *Totals) Reset(m lane.Mask) {
 	t.Failed = 0
 	t.Unlisted = 0
+	t.summed = 0
+	t.drops = [lane.Count]int{}
 	for ; m != 0; m &= m - 1 {
 		s := &t.Lanes[m.First()]
 		s.Count = 0
@@ -87,14 +93,56 @@ func (t *Totals) AddEnds(l int, e Ends) {
 	s.Last = e.Last
 }
 
+// sumDropsFrom is how many drops of a lane are listed before they are added up, if that is exact.
+const sumDropsFrom = 16
+
 func (t *Totals) addDrop(l int, before float64) {
-	switch s := &t.Lanes[l]; {
-	case t.Want&block.WantDrops == 0:
-	case len(s.Drops) < t.MostDrops:
-		s.Drops = append(s.Drops, before)
-	default:
-		t.Unlisted |= lane.Only(l)
+	if t.Want&block.WantDrops == 0 || t.Unlisted.Has(l) {
+		return
 	}
+	s := &t.Lanes[l]
+	if len(s.Drops) == sumDropsFrom {
+		t.sumDrops(l)
+	}
+	t.drops[l]++
+	if len(s.Drops) >= t.MostDrops || t.drops[l] > sumDropsFrom+s.Count/4 {
+		t.Unlisted |= lane.Only(l)
+		return
+	}
+	s.Drops = append(s.Drops, before)
+}
+
+func (t *Totals) sumDrops(l int) {
+	s := &t.Lanes[l]
+	if sum, exact := wholeSum(0, s.Drops...); exact {
+		s.Drops = append(s.Drops[:0], sum)
+		t.summed |= lane.Only(l)
+	}
+}
+
+// wholeSum adds up some values, and reports whether they are whole and not negative, and their sum is exact in any order.
+func wholeSum(sum float64, values ...float64) (_ float64, exact bool) {
+	for _, v := range values {
+		if !(v >= 0) || v != math.Trunc(v) {
+			return 0, false
+		}
+		sum += v
+	}
+	return sum, sum < 1<<53
+}
+
+// Settled returns those of some lanes whose stats give Prometheus' bits. Prometheus adds a counter's drops one by one to the
+// difference of its ends, so a sum can stand for them only among whole numbers.
+func (t *Totals) Settled(lanes lane.Mask) lane.Mask {
+	lanes &^= t.Failed | t.Unlisted
+	for rest := lanes & t.summed; rest != 0; rest &= rest - 1 {
+		s := &t.Lanes[rest.First()]
+		ends, wholeEnds := wholeSum(0, s.First, s.Last)
+		if _, exact := wholeSum(ends, s.Drops...); !exact || !wholeEnds {
+			lanes &^= lane.Only(rest.First())
+		}
+	}
+	return lanes
 }
 
 // addInside follows AddEnds, unless t is EndsOnly.

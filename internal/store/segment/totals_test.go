@@ -59,7 +59,7 @@ func TestARowSaysWhatTheSamplesDoUnlessItIsDamaged(t *testing.T) {
 			st, _ := samples.Stats(block.WantSum | block.WantDrops)
 			got, ok, err := statsByRow(whole, rows.Keys[l])
 			require.NoError(t, err)
-			require.Equal(t, len(st.Drops) <= mostListedDrops, ok, "lane %d", l)
+			require.Equal(t, len(st.Drops) <= sumDropsFrom, ok, "lane %d", l)
 			if ok {
 				st.Skipped = st.Count
 				st.Lost = got.Lost

@@ -18,8 +18,6 @@ const (
 
 	// A row takes about 20 bytes a series. Shorter strips are cheap to read, and most are about to be merged.
 	minTotalledSpan, minTotalledBlocks = 12 * 3600_000, 3
-	// mostListedDrops is the most counter resets that a row has of one series.
-	mostListedDrops = 16
 
 	slotSize = 8
 )
@@ -52,7 +50,7 @@ func (w *Writer) wantsTotals() bool {
 // a record. The caller must follow it with listTotals.
 func (w *Writer) totalInHand(k Key, keys []byte) {
 	if w.totals == nil {
-		w.totals = &totalsWriter{totals: Totals{Want: block.WantDrops | block.WantSum, MostDrops: mostListedDrops}}
+		w.totals = &totalsWriter{totals: Totals{Want: block.WantDrops | block.WantSum, MostDrops: sumDropsFrom}}
 	}
 	tw := w.totals
 	tw.totals.Reset(lane.Full)

@@ -16,11 +16,12 @@ type rowMasks struct {
 	present          lane.Mask // the lanes that have samples, and have not failed
 	ownTimes         lane.Mask // their times and count differ from those of the lane before
 	dropping         lane.Mask
+	summed           lane.Mask
 	constant         lane.Mask
 }
 
-func (m *rowMasks) all() [6]*lane.Mask {
-	return [...]*lane.Mask{&m.failed, &m.unlisted, &m.present, &m.ownTimes, &m.dropping, &m.constant}
+func (m *rowMasks) all() [7]*lane.Mask {
+	return [...]*lane.Mask{&m.failed, &m.unlisted, &m.present, &m.ownTimes, &m.dropping, &m.summed, &m.constant}
 }
 
 func identical(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
@@ -49,11 +50,15 @@ func (t *Totals) masksOf(lanes lane.Mask) (m rowMasks, span Range) {
 		}
 		before = s
 	}
+	m.summed = t.summed & m.dropping
 	return m, span
 }
 
 // AppendRow encodes some lanes. Only a Totals that wants no more than t may read the row.
 func (t *Totals) AppendRow(b []byte, lanes lane.Mask) []byte {
+	for l := range (lanes & t.summed).All() {
+		t.sumDrops(l)
+	}
 	m, span := t.masksOf(lanes)
 	for _, mask := range m.all() {
 		b = binary.AppendUvarint(b, uint64(*mask))
@@ -175,6 +180,9 @@ func (r *rowReader) addEnds(t *Totals) {
 		}
 		if !r.dropping.Has(at) {
 			continue
+		}
+		if wanted && r.summed.Has(at) && t.Want&block.WantDrops != 0 {
+			t.summed |= lane.Only(l)
 		}
 		for n := in.Uvarint(); n > 0 && in.Err() == nil; n-- {
 			if before := readNumber(in); wanted {

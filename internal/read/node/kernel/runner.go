@@ -33,6 +33,7 @@ type Runner struct {
 	strips   store.StripList
 	lanes    lanes
 	atEnds   atEnds
+	tallies  [totalsStrips]stripTally
 	totals   *store.TotalsReader // nil until needed
 	out      []lane.Row
 	rows     partial.Rows

@@ -44,7 +44,8 @@ func (r *Runner) eachFromTotals(sh *store.Shard, strips []store.Strip, g leaf.Gr
 	defer func() { reader.Inner = nil }() // The runner goes back to a pool.
 	r.out = resize(r.out, totalsStrips*g.N)
 	for first := 0; first < len(strips); first += totalsStrips {
-		var tallies [totalsStrips]stripTally
+		tallies := &r.tallies
+		clear(tallies[:])
 		some := strips[first:min(first+totalsStrips, len(strips))]
 		for step := range g.N {
 			end := g.At(step)

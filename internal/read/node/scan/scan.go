@@ -163,8 +163,8 @@ func (b *batch) addSeries(series []store.Series) error {
 			Rows: func(places *[lane.Count]int32, rows *partial.Rows) {
 				b.cost.add(b.runner)
 				var classes [lane.Count]uint32
-				for l := range rows.Mask.All() {
-					classes[l] = some[places[l]].Class()
+				for rest := rows.Mask; rest != 0; rest &= rest - 1 { // All would allocate here.
+					classes[rest.First()] = some[places[rest.First()]].Class()
 				}
 				b.groups.addRows(&classes, rows, func(l int) labels.Labels { return some[places[l]].Labels() })
 			},

@@ -1,6 +1,7 @@
 package scan_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -30,6 +31,7 @@ type target struct {
 	interval, next, until int64
 	mishaps               int  // one sample in so many
 	kind                  int  // of all its values, or -1 if each series has its own
+	uptime                int  // its usual scrapes between restarts, unless 0
 	splits                bool // its sender spreads a scrape over requests, as Prometheus does
 	series                []scraped
 }
@@ -64,7 +66,7 @@ func nextValue(r *rand.Rand, kind int, v float64) float64 {
 
 func (g *target) scrape(r *rand.Rand, b *batch.Builder) {
 	at := g.next + int64(r.IntN(3)/2*r.IntN(40))
-	restart := r.IntN(300) == 0
+	restart := r.IntN(cmp.Or(g.uptime, 300)) == 0
 	failed := r.IntN(400) == 0
 	g.next += g.interval
 	for i := range g.series {

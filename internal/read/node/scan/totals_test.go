@@ -33,6 +33,7 @@ func longTargets(r *rand.Rand) (targets []*target) {
 	for i := range 8 {
 		g := newTarget(r, i)
 		g.interval = oracle.Pick(r, minute, minute, 2*minute)
+		g.uptime = oracle.Pick(r, 0, 0, 20)
 		g.next = epoch + r.Int64N(2)*r.Int64N(20*anHour)
 		g.until = g.next + r.Int64N(70*anHour)
 		for k := range g.series {
@@ -186,4 +187,35 @@ func TestALongWindowFetchesOnlyItsEdgeFromTheBucket(t *testing.T) {
 
 	f.check(t, r, leafOf(leaf.Leaf{Series: "increase(_[W])", Reach: 30 * anHour}), end, oracle.Tolerance{}, ignoreNotes)
 	require.Greater(t, bucket.Requests(), requests)
+}
+
+func TestManyResetsAreAddedUpOnlyAmongWholeNumbers(t *testing.T) {
+	sh := storetest.New(t)
+	for at := epoch; at < epoch+30*anHour; at += anHour {
+		sh.Write(func(b *batch.Builder) {
+			for i, unit := range []float64{1, 1, 0.1, 1 << 46} {
+				ref := b.Define(labels.FromStrings("__name__", "m", "id", strconv.Itoa(i)))
+				if i == 1 && at >= epoch+20*anHour {
+					unit = 0.1
+				}
+				for t := at; t < at+anHour; t += minute {
+					n := (t - epoch) / minute
+					b.Float(ref, t, float64(n%17*(n/17+3))*unit)
+				}
+			}
+		})
+		if at == epoch+19*anHour {
+			sh.Flush()
+		}
+	}
+	f := &fleet{series: loadedSeries(t, sh.Shard), shards: []*storetest.Shard{sh}}
+	l, end := leafOf(leaf.Leaf{Series: "increase(_[W])", Reach: 40 * anHour}), leaf.Instant(epoch+30*anHour)
+	f.check(t, suite.Rand(t), l, end, oracle.Tolerance{}, func(a *oracle.Answer) { a.Notes = nil })
+
+	whole := *l
+	whole.Matchers = append(metricM(), labels.MustNewMatcher(labels.MatchEqual, "id", "0"))
+	l = leaf.New(whole)
+	cost, err := scan.Into(t.Context(), partial.New(l, end), sh.Shard, l, end)
+	require.NoError(t, err)
+	require.EqualValues(t, 10*60, cost.Samples, "only those in memory")
 }
