@@ -96,8 +96,8 @@ func (f *feed) tellCutLocked(floor int64) error {
 // cutUntil returns the time before which a new floor may have changed the samples that the shard shows.
 func (f *feed) cutUntil(floor int64) int64 { return floor + f.shard.store.FloorReach() }
 
-// reads reports whether the oldest step of s needs samples from before t.
-func (s *summary) reads(t int64) bool { return t+s.leaf.Reach > s.start() }
+// reads reports whether the oldest stored step of s needs samples from before t.
+func (s *summary) reads(t int64) bool { return s.window.Step > 0 && t+s.leaf.Reach > s.start() }
 
 // tellLocked gives news to the parts that select its series.
 func (f *feed) tellLocked(n *news) {

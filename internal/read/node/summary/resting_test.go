@@ -174,6 +174,15 @@ func TestARepeatedMonthReadsOnlyTheSeriesAtItsEnds(t *testing.T) {
 	require.Less(t, w.Bytes(), 80*a.cost.Series)
 }
 
+func TestTheRetentionFloorGivesASummaryOfInstantsNoNews(t *testing.T) {
+	f, l := newPodFleet(t, 3), overTime("increase(_[30d])", 30*24*hour, leaf.Sum)
+	id := f.add(l, plan.Window{})
+	f.settle()
+	f.sweep(f.now() - 23*minute)
+	require.Empty(t, f.parts()[0].inbox)
+	f.served(id, l, leaf.Instant(f.now()))
+}
+
 // BenchmarkMonth reads a shard with 4,000 live series and 60,000 retired ones, which have a sample a minute.
 func BenchmarkMonth(b *testing.B) {
 	w := newWorld(b, 1, Config{})
