@@ -44,7 +44,7 @@ The estate at 2% on one node was counted at 127 bytes a series, and held 175 wit
 | 60 | series with the ended ones, indexes and buffers. The old rule of twice the limit lay above the ceiling, so churn would have made everyone wait |
 | 75 | the ceiling, with samples too |
 | 65, less what those hold | summaries, between 1/32 and 2/5 |
-| 2/5 of what is left of 92 | queries side by side. With the one that has its turn and the replies, that is up to 2.4 times as much |
+| 1/4 of what is left of 92 | queries side by side. With the one that has its turn, they count up to three times as much |
 
 Samples are no part of the mean. A backlog can fill an eighth of the memory with them, and would lower the limit by over a quarter just when senders catch up.
 

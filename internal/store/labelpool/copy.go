@@ -24,6 +24,10 @@ type Copier struct {
 	set []byte
 }
 
+// cachedPairs bounds Copier.pairs for a Pool, whose Dictionary finds a pair again anyway. Where each series has a pair of its
+// own, the table would take more memory than the labels.
+const cachedPairs = 1<<16 - 1
+
 // Renew replaces p with an empty Pool whose pairs are in d, and returns the means to bring over the sets that are still in use.
 func (p *Pool) Renew(d *Dictionary) *Copier {
 	old := *p
@@ -42,7 +46,7 @@ func (p *Pool) Renew(d *Dictionary) *Copier {
 func (c *Copier) expect(setBytes int) *Copier {
 	const perPair, perBase, perVariant = 24, 128, 64 // a little over the bytes that Kubernetes' series have for each
 	if !c.samePairs {
-		c.pairs.reserve(setBytes / perPair)
+		c.pairs.reserve(min(setBytes/perPair, cachedPairs))
 	}
 	c.bases.reserve(setBytes / perBase)
 	c.variants.reserve(setBytes / perVariant)
@@ -103,6 +107,10 @@ func (c *Copier) copyPair(at, position int) int {
 	recent := &c.recent[position%usualLabels]
 	if recent.from == at+1 {
 		return recent.to
+	}
+	if c.pool != nil && c.pairs.taken >= cachedPairs {
+		clear(c.pairs.cells)
+		c.pairs.taken = 0
 	}
 	to, known := c.pairs.cell(at)
 	if !known {

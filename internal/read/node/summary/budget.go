@@ -123,6 +123,7 @@ func (k *Keeper) evict(st *state, excess int64, urgent bool) (acted bool) {
 		if c.standing != draining {
 			k.cfg.Logger.Warn("the summary budget is full, so a summary loses its coverage", "summary", c.id, "bytes", c.size, "budget", k.Budget())
 			k.metrics.evictions.Inc()
+			k.interner.forget() // or it would keep the summary's labels, which no budget counts any more
 		}
 	}
 	return acted

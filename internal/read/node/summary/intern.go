@@ -59,9 +59,12 @@ func (in *interner) intern(lset labels.Labels, borrowed bool) labels.Labels {
 
 // age makes the interner forget, if that is due at the time given.
 func (in *interner) age(now int64) {
-	if epoch := now / internFor; in.epoch.Swap(epoch) == epoch {
-		return
+	if epoch := now / internFor; in.epoch.Swap(epoch) != epoch {
+		in.forget()
 	}
+}
+
+func (in *interner) forget() {
 	for i := range in.stripes {
 		s := &in.stripes[i]
 		s.mu.Lock()

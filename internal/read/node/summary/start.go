@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/read/node/summary/members"
+	"harborline.example/tidemark/internal/read/node/summary/tight"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -91,8 +92,10 @@ func (p *part) adoptLocked(in span, sc *scratch, between func() error) error {
 	s, sh := p.summary, p.store()
 	selection := sh.Selection(s.leaf.Matchers, in.from, in.to).AllLive().ForOneRead(s.groupNames()).InSlices()
 	a := adoption{part: p, sc: sc, from: in.from}
+	defer a.charge(0)
 	var picked store.Picked
 	for {
+		a.charge(p.bytesLocked() + int64(tight.Bytes(a.live)))
 		err := selection.Pick(&picked, longBatch)
 		switch {
 		case errors.Is(err, store.ErrUnfinished):
@@ -119,6 +122,15 @@ type adoption struct {
 	gone    []retiree // of the batch in hand
 
 	strips, learned int // so many have been taken, and so many classes looked up
+	charged         int64
+}
+
+// charge counts a part against the budget while it is being built. One over a runaway's shard could otherwise take a quarter of
+// the node's memory before its summary is put out.
+func (a *adoption) charge(bytes int64) {
+	a.summary.bytes.Add(bytes - a.charged)
+	a.summary.total.Add(bytes - a.charged)
+	a.charged = bytes
 }
 
 func (a *adoption) takeStrips(picked *store.Picked) {
