@@ -87,6 +87,8 @@ type Metadata struct {
 type Batch struct {
 	// Defines may repeat a label set, or hold one that the shard already knows.
 	Defines []labels.Labels
+	// encoded stands in for Defines after DecodeLazily.
+	encoded encodedDefines
 	// A provisional ref in Floats or Histograms is always within Defines.
 	Floats     []Float
 	Histograms []Histogram
@@ -131,8 +133,15 @@ type Batch struct {
 func News(pods []placement.Pod) []byte { return placement.AppendPods([]byte{version, kindNews}, pods) }
 
 // Decode replaces b with the contents of entry, reusing b's slices.
-func (b *Batch) Decode(entry []byte) error {
-	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Exemplars: b.Exemplars[:0], Runs: b.Runs[:0], claims: b.claims[:0]}
+func (b *Batch) Decode(entry []byte) error { return b.decode(entry, false) }
+
+// DecodeLazily is Decode that leaves Defines empty, for a caller that needs only EncodedDefines. Building the label sets would be a
+// sixth of a new series' cost.
+func (b *Batch) DecodeLazily(entry []byte) error { return b.decode(entry, true) }
+
+func (b *Batch) decode(entry []byte, lazily bool) error {
+	encoded := encodedDefines{lazily: lazily, list: b.encoded.list[:0], text: b.encoded.text[:0]}
+	*b = Batch{Defines: b.Defines[:0], encoded: encoded, Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Exemplars: b.Exemplars[:0], Runs: b.Runs[:0], claims: b.claims[:0]}
 	b.reader = *wire.NewReader(entry)
 	_, err := walk(&b.reader, entry, b)
 	b.reader = wire.Reader{}

@@ -120,6 +120,7 @@ func FuzzDecode(f *testing.F) {
 		require.Equal(t, err == nil, b.Decode(data) == nil)
 		if err == nil {
 			require.Len(t, b.Defines, defines)
+			requireSameWhenLazy(t, data, &b)
 		}
 		_, _, _ = new(Frame).Decode(data), new(Reply).Decode(data), new(Result).Decode(data)
 	})

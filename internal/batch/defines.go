@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/wire"
@@ -86,6 +87,47 @@ func pairSize(data []byte) int {
 type defineReader struct {
 	pairs    [maxSharingLabels][]byte
 	sharable uint64
+	whole    [1][]byte // a define that shares none
+}
+
+// encodedDefines is an entry's defines, as wire.AppendLabels writes them.
+type encodedDefines struct {
+	lazily bool
+	list   [][]byte
+	text   []byte // that they lie in. When it grows, the earlier ones keep the old memory
+}
+
+// EncodedDefines returns each of the entry's defines as wire.AppendLabels writes it. They are valid until the next Decode.
+func (b *Batch) EncodedDefines() [][]byte {
+	e := &b.encoded
+	for _, lset := range b.Defines[min(len(e.list), len(b.Defines)):] {
+		from := len(e.text)
+		e.text = wire.AppendLabels(e.text, lset)
+		e.list = append(e.list, e.text[from:])
+	}
+	return e.list
+}
+
+// buildDefines fills Defines after DecodeLazily.
+func (b *Batch) buildDefines() {
+	for _, encoded := range b.encoded.list[min(len(b.Defines), len(b.encoded.list)):] {
+		count, raw := cutCount(encoded)
+		b.Defines = append(b.Defines, wire.LabelsOf(string(raw), count))
+	}
+}
+
+// MetricOf returns the metric's name in one of EncodedDefines, or nil.
+func MetricOf(encoded []byte) []byte {
+	const name = "\x08" + model.MetricNameLabel
+	for _, pairs := cutCount(encoded); len(pairs) > 0; {
+		size := pairSize(pairs)
+		if value, ok := bytes.CutPrefix(pairs[:size], []byte(name)); ok {
+			_, value = cutCount(value)
+			return value
+		}
+		pairs = pairs[size:]
+	}
+	return nil
 }
 
 // readDefines counts and validates the defines and, unless b is nil, appends them to b. It returns the size of their labels too.
@@ -99,21 +141,37 @@ func readDefines(r *wire.Reader, b *Batch) (n, labelBytes int) {
 		room [1024]byte
 	)
 	for range n {
-		raw, count := d.next(r, room[:0])
+		pairs, count := d.next(r)
 		if r.Err() != nil {
 			break
 		}
-		labelBytes += len(raw)
-		if b != nil {
-			b.Defines = append(b.Defines, wire.LabelsOf(string(raw), count))
+		for _, some := range pairs {
+			labelBytes += len(some)
+		}
+		switch {
+		case b == nil:
+		case b.encoded.lazily:
+			e := &b.encoded
+			from := len(e.text)
+			e.text = appendAll(binary.AppendUvarint(e.text, uint64(count)), pairs)
+			e.list = append(e.list, e.text[from:])
+		default:
+			b.Defines = append(b.Defines, wire.LabelsOf(string(appendAll(room[:0], pairs)), count))
 		}
 	}
 	return n, labelBytes
 }
 
-// next is wire.Reader.SkipLabels for a define of either form. The result may lie in room.
-func (d *defineReader) next(r *wire.Reader, room []byte) (raw []byte, count int) {
-	raw, count = r.SkipLabels()
+func appendAll(dst []byte, pieces [][]byte) []byte {
+	for _, piece := range pieces {
+		dst = append(dst, piece...)
+	}
+	return dst
+}
+
+// next is wire.Reader.SkipLabels for a define of either form. It returns the pairs in pieces, which are valid until the next call.
+func (d *defineReader) next(r *wire.Reader) (pairs [][]byte, count int) {
+	raw, count := r.SkipLabels()
 	if r.Err() != nil {
 		return nil, 0
 	}
@@ -122,7 +180,8 @@ func (d *defineReader) next(r *wire.Reader, room []byte) (raw []byte, count int)
 		if count <= maxSharingLabels {
 			d.take(raw, 1<<count-1)
 		}
-		return raw, count
+		d.whole[0] = raw
+		return d.whole[:], count
 	}
 
 	count = int(r.Byte())
@@ -138,10 +197,7 @@ func (d *defineReader) next(r *wire.Reader, room []byte) (raw []byte, count int)
 	}
 	d.sharable = shared
 	d.take(own, all&^shared)
-	for _, pair := range d.pairs[:count] {
-		room = append(room, pair...)
-	}
-	return room, count
+	return d.pairs[:count], count
 }
 
 // take gives well-formed pairs to some positions, in order.

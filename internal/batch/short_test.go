@@ -34,6 +34,7 @@ func TestDefinesThatShareLabelsComeBackWhole(t *testing.T) {
 		var got Batch
 		require.NoError(t, got.Decode(b.Append(nil)))
 		require.Equal(t, want, got.Defines)
+		requireSameWhenLazy(t, b.Append(nil), &got)
 	})
 }
 
@@ -95,4 +96,14 @@ func TestADamagedShortFormIsCheckedAsItIsDecoded(t *testing.T) {
 		}
 		entry[at] = was
 	}
+}
+
+// requireSameWhenLazy takes an entry, and what Decode has made of it.
+func requireSameWhenLazy(t require.TestingT, entry []byte, eager *Batch) {
+	var lazy Batch
+	require.NoError(t, lazy.DecodeLazily(entry))
+	require.Empty(t, lazy.Defines)
+	require.Equal(t, eager.EncodedDefines(), lazy.EncodedDefines())
+	lazy.buildDefines()
+	require.Equal(t, eager.Defines, lazy.Defines)
 }

@@ -27,6 +27,7 @@ func (s Span) Historical(now time.Time) bool {
 
 // Spans returns one for each series that b defines.
 func (b *Batch) Spans() []Span {
+	b.buildDefines()
 	spans := slices.Repeat([]Span{{math.MaxInt64, math.MinInt64, true}}, len(b.Defines))
 	note := func(ref Ref, t int64, from Sender) {
 		if ref.Provisional() {
@@ -63,6 +64,7 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 // WithoutSamples is Without that also takes out the samples whose refs are not provisional, and for which refuse has a cause.
 // refuse gets a sample's claim or nil, and its value if it is a float.
 func (b *Batch) WithoutSamples(refused []Cause, refuse func(Ref, *Claim, float64) Cause) ([]byte, *Cut) {
+	b.buildDefines()
 	var out Builder
 	c := &Cut{wholeDefines: len(b.Defines)}
 	refs := make([]Ref, len(b.Defines))

@@ -31,7 +31,7 @@ type scratch struct {
 func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) error {
 	x := sh.store.scratch.Get().(*scratch)
 	defer sh.store.scratch.Put(x)
-	if err := x.batch.Decode(entry); err != nil {
+	if err := x.batch.DecodeLazily(entry); err != nil {
 		return sh.wrap(err)
 	}
 	if res == nil {
@@ -99,7 +99,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	b := &x.batch
 	defer x.stored.reset()
 	x.stored.evidence = sh.readEvidence(b.Evidence)
-	if len(b.Defines) > 0 {
+	if len(b.EncodedDefines()) > 0 {
 		sh.define(x, res)
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)

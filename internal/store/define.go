@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // collided is the ref of a series whose key another has. Its samples are refused.
@@ -30,11 +31,12 @@ func generation(epoch uint32, rounds uint64, salt uint32) uint32 {
 // define appends the refs of an entry's series, and makes live those that are not.
 func (sh *Shard) define(x *scratch, res *batch.Result) {
 	b, ds := &x.batch, &x.defined
-	ds.read(b.Defines)
+	defines := b.EncodedDefines()
+	ds.read(defines)
 	earlier := sh.recall(ds)
 	firsts := firstTimes(b)
-	nextSeries := len(b.Defines)
-	for i := range b.Defines {
+	nextSeries := len(defines)
+	for i := range defines {
 		admit := func(k int, seriesSlot uint32) batch.Ref {
 			return sh.admit(ds.keys[k], &ds.list[k], earlier[ds.keys[k]], seriesSlot, b.Stamp.Salt, firsts[i])
 		}
@@ -97,7 +99,8 @@ func (sh *Shard) admit(key segment.Key, d *definition, past *pastLife, seriesSlo
 // admitStream is admit for a replica's stream of a live series.
 func (sh *Shard) admitStream(seriesSlot uint32, replica string, salt uint32, first int64) batch.Ref {
 	var ds definitions
-	ds.read([]labels.Labels{pairs.WithReplica(sh.live.labels(seriesSlot), batch.StreamLabel, replica)})
+	lset := pairs.WithReplica(sh.live.labels(seriesSlot), batch.StreamLabel, replica)
+	ds.read([][]byte{wire.AppendLabels(nil, lset)})
 	key := ds.keys[0]
 	return sh.admit(key, &ds.list[0], sh.recall(&ds)[key], seriesSlot, salt, first)
 }

@@ -25,6 +25,11 @@ type definition struct {
 
 // cutPair takes well-formed pairs.
 func cutPair(pairs []byte) (name, value string, rest []byte) {
+	if n := int(pairs[0]); n < 0x80 && pairs[1+n] < 0x80 { // nearly all
+		end := 2 + n + int(pairs[1+n])
+		text := unsafe.String(&pairs[0], len(pairs[:end]))
+		return text[1 : 1+n], text[2+n:], pairs[end:]
+	}
 	name, rest = cutString(pairs)
 	value, rest = cutString(rest)
 	return name, value, rest
@@ -102,20 +107,18 @@ type definitions struct {
 	// The entry's defines come first. Then, for each of those that is a stream, comes its series.
 	list []definition
 	keys []segment.Key // parallel to list
-	text []byte        // that they lie in. When it grows, the earlier ones keep the old memory
+	text []byte        // of the streams' series. When it grows, the earlier ones keep the old memory
 }
 
-// read replaces ds with some label sets.
-func (ds *definitions) read(lsets []labels.Labels) {
+// read replaces ds with some encoded label sets, whose memory it uses.
+func (ds *definitions) read(defines [][]byte) {
 	ds.list = ds.list[:0]
 	ds.keys = ds.keys[:0]
 	ds.text = ds.text[:0]
-	for _, lset := range lsets {
-		from := len(ds.text)
-		ds.text = wire.AppendLabels(ds.text, lset)
-		ds.add(ds.text[from:])
+	for _, encoded := range defines {
+		ds.add(encoded)
 	}
-	for i := range lsets {
+	for i := range defines {
 		if replica := ds.list[i].replica; replica != "" {
 			from := len(ds.text)
 			ds.text = ds.list[i].appendSeries(ds.text)

@@ -100,7 +100,7 @@ func (st *state) setHasExtra(s *series, has bool) {
 
 // firstTimes returns the time of a float of each series that an entry defines, or 0.
 func firstTimes(b *batch.Batch) []int64 {
-	times := make([]int64, len(b.Defines))
+	times := make([]int64, len(b.EncodedDefines()))
 	for _, f := range slices.Backward(b.Floats) {
 		if f.Ref.Provisional() {
 			times[f.Ref.Slot()] = f.T

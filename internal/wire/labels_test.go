@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -19,4 +20,21 @@ func TestCopiedLabelsAreThoseThatWouldBeBuilt(t *testing.T) {
 		require.Equal(t, ls, NewReader(encoded).Labels())
 		require.Equal(t, ls, buildLabels(NewReader(encoded).SkipLabels()))
 	})
+}
+
+func TestLabelsOfEveryLengthComeBackAsPrometheusBuildsThem(t *testing.T) {
+	for _, n := range []int{0, 127, 128, 254, 255, 256, 1 << 14, 1 << 16} {
+		long := strings.Repeat("x", n)
+		lset := labels.FromStrings("a", long, "b"+long, "c")
+		r := NewReader(AppendLabels(nil, lset))
+		require.Equal(t, lset, r.Labels())
+		require.NoError(t, r.Done())
+		require.EqualValues(t, lset.ByteSize(), FlatSize("a")+FlatSize(long)+FlatSize("b"+long)+FlatSize("c"))
+	}
+}
+
+func TestALabelHasOneEncoding(t *testing.T) {
+	r := NewReader([]byte{1, 0x81, 0, 'a', 1, 'b'})
+	r.SkipLabels()
+	require.ErrorIs(t, r.Err(), ErrMalformed)
 }

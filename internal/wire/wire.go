@@ -203,11 +203,24 @@ func (r *Reader) SkipPairs(n int) (raw []byte) {
 	for range 2 * n {
 		if b := r.b; len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
 			r.b = b[1+b[0]:]
-		} else if len(r.Bytes()) > maxLabelBytes {
-			r.Failf("label too long")
+		} else {
+			r.skipLongString()
 		}
 	}
 	return start[:len(start)-len(r.b)]
+}
+
+// skipLongString refuses a length that takes more bytes than it needs, since a series' key is a hash of its encoded labels.
+func (r *Reader) skipLongString() {
+	before := len(r.b)
+	size := len(r.Bytes())
+	switch {
+	case r.Err() != nil:
+	case size > maxLabelBytes:
+		r.Failf("label too long")
+	case before-len(r.b) != protowire.SizeBytes(size):
+		r.Failf("a label's length is padded")
+	}
 }
 
 // maxLabelBytes is the longest name or value that labels.Labels holds without panicking.

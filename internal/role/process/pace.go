@@ -30,6 +30,10 @@ const (
 	// The runtime's own goal is goalRooms away. GOGC is a share of a live heap that may have grown by the next collection, so a
 	// tiny one must not make it over maxPercent.
 	goalRooms, maxPercent = 2, 400
+
+	// After a burst the runtime keeps free pages up to a tenth beyond its goal, for good. They are given back if they are over half
+	// a room and leastReleased. The room goes with them and must be faulted in again, so that is done at most once in releaseEvery.
+	releaseEvery, leastReleased = 5 * time.Minute, 64 << 20
 )
 
 // PaceCollector starts the whole process' garbage collections until ctx ends, as often as their cost and the rate of allocation
@@ -38,6 +42,7 @@ const (
 func PaceCollector(ctx context.Context) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
+		{Name: "/memory/classes/heap/free:bytes"},
 	}
 	var p pacer
 	for percent, wait := 0, paceEvery; pulse.Sleep(ctx, untilLook(wait)); {
@@ -48,7 +53,12 @@ func PaceCollector(ctx context.Context) {
 			percent = want
 			debug.SetGCPercent(percent)
 		}
-		if wait == 0 {
+		if wait > 0 {
+			continue
+		}
+		if p.shouldRelease(float64(samples[4].Value.Uint64())) {
+			debug.FreeOSMemory()
+		} else {
 			runtime.GC()
 		}
 	}
@@ -74,6 +84,17 @@ type pacer struct {
 	last, collected reading // the latest, and the last before the latest collection ended
 	rate, recent    float64 // bytes a second, averaged over riseSpan and fallSpan
 	cost            float64 // seconds of CPU for a collection
+	capacity        float64 // bytes of room, at the latest reading
+	releasedAt      time.Time
+}
+
+// shouldRelease is asked when a collection is due, and so the room is used up. free is the bytes of pages that hold nothing.
+func (p *pacer) shouldRelease(free float64) bool {
+	if free < max(p.capacity/2, leastReleased) || p.last.at.Sub(p.releasedAt) < releaseEvery {
+		return false
+	}
+	p.releasedAt = p.last.at
+	return true
 }
 
 // tick returns GOGC, and the time until the next look, which is 0 if a collection is due.
@@ -93,6 +114,7 @@ func (p *pacer) tick(now reading) (percent int, wait time.Duration) {
 		return 100, paceEvery
 	}
 	capacity := min(max(math.Sqrt(coreBytes*p.cost*p.rate), min(now.live, minCapacity), now.live/leastShare), now.live+maxCapacity)
+	p.capacity = capacity
 	if left := capacity - (now.allocated - p.collected.allocated); left > 0 {
 		wait = max(time.Duration(min(left/(p.recent+1), paceEvery.Seconds())*float64(time.Second)), paceSoonest)
 	}

@@ -83,3 +83,15 @@ func TestResidentMemoryRisesWithoutTheLiveHeap(t *testing.T) {
 	}
 	knownbug.Limit(t, "k27-soak-grows", broken)
 }
+
+func TestFreePagesAreGivenBackWhenTheyAreManyAndSeldom(t *testing.T) {
+	h := heap{now: reading{at: time.Now()}}
+	run := func(d time.Duration) { h.run(d, 2000*mib, 40*mib, 150*time.Millisecond) } // which has room of 214 MiB
+	run(10 * riseSpan)
+	require.False(t, h.shouldRelease(100*mib))
+	require.True(t, h.shouldRelease(300*mib))
+	run(releaseEvery / 2)
+	require.False(t, h.shouldRelease(300*mib))
+	run(releaseEvery)
+	require.True(t, h.shouldRelease(300*mib))
+}

@@ -146,28 +146,44 @@ func appendTight(sets *[]byte, set []byte) uint32 {
 
 // table finds the variants among some sets. No variant is the beginning of another.
 type table struct {
-	slots []uint32 // open addressing; holds an offset plus 1; at most three quarters full
+	// Open addressing, at most three quarters full. A slot holds an offset plus 1, and above that a tag from the variant's hash, so
+	// that a search seldom reads another variant.
+	slots []uint32
 	items int
 	seed  uint64
 }
+
+// offsetMask is the part of a slot that is no tag. Variants beyond it are not shared.
+const offsetMask = 1<<28 - 1
 
 // intern returns the offset of a variant, which it appends if the sets lack it.
 func (t *table) intern(sets *[]byte, item []byte) uint32 {
 	if 4*t.items >= 3*len(t.slots) {
 		t.grow(*sets)
 	}
-	slot := t.probe(*sets, item)
-	if *slot == 0 {
-		*slot = 1 + appendTight(sets, item)
+	slot, tag := t.probe(*sets, item)
+	if *slot != 0 {
+		return *slot&offsetMask - 1
+	}
+	at := appendTight(sets, item)
+	if at < offsetMask {
+		*slot = tag | (at + 1)
 		t.items++
 	}
-	return *slot - 1
+	return at
 }
 
-func (t *table) probe(sets, item []byte) *uint32 {
-	for i := xxh3.HashSeed(item, t.seed); ; i++ {
-		if slot := &t.slots[i&uint64(len(t.slots)-1)]; *slot == 0 || bytes.HasPrefix(sets[*slot-1:], item) {
-			return slot
+// probe returns the slot that holds a variant, or else would.
+func (t *table) probe(sets, item []byte) (_ *uint32, tag uint32) {
+	hash := xxh3.HashSeed(item, t.seed)
+	tag = uint32(hash>>32) &^ offsetMask
+	for i := hash; ; i++ {
+		slot := &t.slots[i&uint64(len(t.slots)-1)]
+		if *slot == 0 {
+			return slot, tag
+		}
+		if *slot&^offsetMask == tag && bytes.HasPrefix(sets[*slot&offsetMask-1:], item) {
+			return slot, tag
 		}
 	}
 }
@@ -176,9 +192,10 @@ func (t *table) grow(sets []byte) {
 	old := t.slots
 	t.slots = make([]uint32, 1<<bits.Len(uint(len(old)+8)))
 	t.seed = rand.Uint64()
-	for _, at := range old {
-		if at != 0 {
-			*t.probe(sets, variant(sets[at-1:])) = at
+	for _, was := range old {
+		if at := was & offsetMask; at != 0 {
+			slot, tag := t.probe(sets, variant(sets[at-1:]))
+			*slot = tag | at
 		}
 	}
 }

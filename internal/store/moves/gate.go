@@ -62,9 +62,14 @@ func (g *gate) refuseLabels(lset labels.Labels) batch.Cause {
 func (g *gate) refusesExemplars(s exemplar.Series) bool { return g.refuseLabels(s.Labels) != 0 }
 
 func (g *gate) refusedDefines(b *batch.Batch) []batch.Cause {
-	refused := make([]batch.Cause, len(b.Defines))
-	for i, lset := range b.Defines {
-		refused[i] = g.refuseLabels(lset)
+	defines := b.EncodedDefines()
+	refused := make([]batch.Cause, len(defines))
+	var metric string
+	for i, encoded := range defines {
+		if name := batch.MetricOf(encoded); string(name) != metric {
+			metric = string(name)
+		}
+		refused[i] = g.refuseName(metric)
 	}
 	return refused
 }
