@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"os"
@@ -25,48 +26,67 @@ import (
 )
 
 var (
-	estateRequests = flag.Int("estate-requests", 900, "how many of the estate's requests BenchmarkEstateTicks repeats")
-	estateTick     = flag.Int("estate-tick", 34, "the requests in one of its ticks; the whole estate has 34 in 20 ms")
+	estateRequests = flag.Int("estate-requests", 720, "how many of the estate's requests BenchmarkEstateTicks repeats")
+	estateTick     = flag.Int("estate-tick", 51, "the requests in one of its ticks; the whole estate has 51 in 30 ms")
 	estateProfile  = flag.String("estate-profile", "", "a file for the CPU profile of its timed part")
 	estateKeys     = flag.Bool("estate-keys", true, "false makes its gateway remember series, as at level 2")
 )
 
-// estateScrapes returns some scrapes of the same requests, which come from all over the whole estate.
+// estateScrapes returns some scrapes of the same requests, which come from all over the whole estate. The first has each
+// source's series together, as a load of history does. In the others they are dealt out to their agent's queues.
 func estateScrapes(b *testing.B, scrapes int) (bodies [][][]byte, samples int) {
 	e, err := estate.New(estate.Config{Seed: 5, Scale: 1})
 	require.NoError(b, err)
-	bodies = make([][][]byte, scrapes)
-	now := time.Now().UnixMilli()
-	for i := range *estateRequests {
-		q := e.Queue(i * 29 % e.Queues())
-		after, _ := q.Next(now + int64(i)*7919%60_000)
-		through, _ := q.Next(after)
-		body, n := q.Request(after, through)
-		samples += n
-		var req prompb.WriteRequest
-		raw, err := snappy.Decode(nil, body)
+	encode := func(series []prompb.TimeSeries, later int64) []byte {
+		for _, s := range series {
+			s.Samples[0].Timestamp += later
+		}
+		raw, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
 		require.NoError(b, err)
-		require.NoError(b, req.Unmarshal(raw))
-		shift := now + int64(i)*15_000/int64(*estateRequests) - through
-		for k := range bodies {
-			for _, s := range req.Timeseries {
-				s.Samples[0].Timestamp += shift
-			}
-			raw, err = req.Marshal()
+		return slices.Clone(snappy.Encode(nil, raw))
+	}
+	agents, now := *estateRequests/estate.QueuesPerAgent, time.Now().UnixMilli()
+	bodies = make([][][]byte, scrapes)
+	for k := 1; k < scrapes; k++ {
+		bodies[k] = make([][]byte, agents*estate.QueuesPerAgent)
+	}
+	for agent := range agents {
+		firstQueue := agent * estate.QueuesPerAgent % e.Queues()
+		after, _ := e.Queue(firstQueue).Next(now + int64(agent)*7919%60_000)
+		through, _ := e.Queue(firstQueue).Next(after)
+		queues := make([]prompb.WriteRequest, estate.QueuesPerAgent)
+		var together []prompb.TimeSeries
+		for i := range queues {
+			body, n := e.Queue(firstQueue+i).Request(after, through)
+			raw, err := snappy.Decode(nil, body)
 			require.NoError(b, err)
-			bodies[k] = append(bodies[k], slices.Clone(snappy.Encode(nil, raw)))
-			shift = 15_000
+			require.NoError(b, queues[i].Unmarshal(raw))
+			together, samples = append(together, queues[i].Timeseries...), samples+n
+		}
+		slices.SortFunc(together, func(x, y prompb.TimeSeries) int {
+			return cmp.Or(cmp.Compare(x.Samples[0].Timestamp, y.Samples[0].Timestamp), slices.CompareFunc(x.Labels, y.Labels, compareLabel))
+		})
+		for some := range slices.Chunk(together, 2000) {
+			bodies[0] = append(bodies[0], encode(some, now-through))
+		}
+		for i := range queues {
+			at := i*agents + agent
+			for k := 1; k < scrapes; k++ {
+				bodies[k][at] = encode(queues[i].Timeseries, 15_000)
+			}
 		}
 	}
 	return bodies, samples
 }
 
+func compareLabel(x, y prompb.Label) int { return cmp.Compare(x.Value, y.Value) }
+
 // BenchmarkEstateTicks takes the estate's requests through a gateway to three copies, in ticks as full as those of the whole
-// estate. A small copy of the estate has emptier ticks, and so other costs. Run it with -benchtime 1x.
+// estate. A small copy of the estate has emptier ticks, and so other costs. It leaves out checkpoints. Run it with -benchtime 1x.
 func BenchmarkEstateTicks(b *testing.B) {
-	const warmUp, timed = 3, 5
+	const warmUp, timed = 4, 6
 	bodies, samples := estateScrapes(b, warmUp+timed)
-	r := newRig(b, 3, 1024, nil)
+	r := newRig(b, 3, 1024, func(cfg *Config) { cfg.CheckpointEvery = 100 * time.Hour })
 	r.control.edit(func(m *cluster.Map) {
 		m.Layout = placement.Default()
 		if *estateKeys {
