@@ -18,7 +18,7 @@ const (
 	WritePhases = 32
 
 	// ShortTick takes the place of WriteTick in a cluster that is not Large, whose primaries all have the same instant.
-	ShortTick = 20 * time.Millisecond
+	ShortTick = 30 * time.Millisecond
 
 	// LargeNodes is the fewest nodes of a cluster that is Large.
 	LargeNodes = 16

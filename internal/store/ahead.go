@@ -19,7 +19,7 @@ type lookahead struct {
 	due    int // the index of the float before which advance has work again
 	chunk  int // the next to have its rows fetched
 	// strips are those of that chunk, after a 0.
-	strips [aheadStep + 1]uint32
+	strips [aheadStep + 1]head.Lanes
 	count  int
 }
 
@@ -40,10 +40,10 @@ func (a *lookahead) advance(sh *Shard, i int) {
 	last := i/aheadStep + 1
 	a.due = last * aheadStep
 	for a.chunk = max(a.chunk, last-stages); a.chunk <= last; a.chunk++ {
-		var room [aheadStep * (head.EndLines + 3)]uintptr
-		lines := sh.arena.AppendEndLines(room[:0], a.strips[1:a.count+1])
+		var room [aheadStep * (head.LaneLines + 3)]uintptr
+		lines := sh.arena.AppendLaneLines(room[:0], a.strips[1:a.count+1])
 		a.listStrips(&sh.live, a.floatsOf(a.chunk+1))
-		lines = sh.arena.AppendTableLines(lines, a.strips[1:a.count+1])
+		lines = sh.arena.AppendHeadLines(lines, a.strips[1:a.count+1])
 		lines = sh.live.appendSeriesLines(lines, a.floatsOf(a.chunk+2))
 		lane.Prefetch(sh.live.appendSlotLines(lines, a.floatsOf(a.chunk+3)))
 	}
@@ -56,13 +56,14 @@ func (a *lookahead) listStrips(l *liveSet, floats []batch.Float) {
 		if s == nil {
 			continue
 		}
-		strip := s.buffer.Place().Strip
+		p := s.buffer.Place()
 		isNew := 0 // a branch would be mispredicted for most strips
-		if strip != a.strips[n] {
+		if p.Strip != a.strips[n].Strip {
 			isNew = 1
 		}
+		kept := a.strips[n].Mask & lane.Mask(isNew-1)
 		n += isNew
-		a.strips[n] = strip
+		a.strips[n] = head.Lanes{Strip: p.Strip, Mask: kept | lane.Only(int(p.Lane))}
 	}
 	a.count = n
 }
@@ -83,4 +84,15 @@ func (l *liveSet) appendSeriesLines(lines []uintptr, floats []batch.Float) []uin
 		}
 	}
 	return lines
+}
+
+// PrefetchPosition brings what Position reads into the cache. A tick has entries for hundreds of shards, and each miss that
+// is taken by itself costs as much as a sample.
+func (sh *Shard) PrefetchPosition() {
+	lane.Prefetch([]uintptr{uintptr(unsafe.Pointer(&sh.mu)), uintptr(unsafe.Pointer(&sh.history.Last))})
+}
+
+// Prefetch does so with what any Apply reads.
+func (sh *Shard) Prefetch() {
+	lane.PrefetchAll(unsafe.Slice((*byte)(unsafe.Pointer(sh)), unsafe.Sizeof(*sh)))
 }

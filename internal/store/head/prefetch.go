@@ -72,3 +72,47 @@ func PrefetchInserts(extras []*Extra) {
 	}
 	lane.Prefetch(lines)
 }
+
+// Lanes is some lanes of a strip.
+type Lanes struct {
+	Strip uint32
+	Mask  lane.Mask
+}
+
+// AppendHeadLines appends the addresses of what AppendLaneLines reads, for lane.Prefetch.
+func (a *Arena) AppendHeadLines(lines []uintptr, strips []Lanes) []uintptr {
+	first := uintptr(unsafe.Pointer(unsafe.SliceData(a.current.tables)))
+	for _, s := range strips {
+		lines = append(lines, first+uintptr(s.Strip)*unsafe.Sizeof(Table{}))
+	}
+	return lines
+}
+
+// LaneLines is the cache lines of the ends of two rows, and those of 16 tracks.
+const LaneLines = 2 + lane.Count*trackSize/cacheLine + 1
+
+// AppendLaneLines appends the addresses that appends to some lanes of strips' first tables will touch. lines must have room
+// for LaneLines of each.
+func (a *Arena) AppendLaneLines(lines []uintptr, strips []Lanes) []uintptr {
+	n := len(lines)
+	for _, s := range strips {
+		n += a.firstTable(s.Strip).laneLines((*[LaneLines]uintptr)(lines[n:n+LaneLines]), s.Mask)
+	}
+	return lines[:n]
+}
+
+// laneLines lists the cache lines that appends to some lanes touch, and returns their number. A sender's queues deal a strip's
+// lanes out among them, so that is often one track, and the row that another queue has begun. It has no loop that depends on
+// the table, since mispredicting that would cost as much as the rest.
+func (t *Table) laneLines(lines *[LaneLines]uintptr, lanes lane.Mask) int {
+	data := uintptr(unsafe.Pointer(unsafe.SliceData(t.data)))
+	row := data + uintptr(t.rowAt(t.Len()))
+	from := data + uintptr((t.lanes&(lanes&-lanes-1)).Len()*trackSize)
+	to := data + uintptr((t.lanes&lane.Below(lanes.End())).Len()*trackSize)
+	from &^= cacheLine - 1
+	*lines = [...]uintptr{
+		row - uintptr(t.stride)/2, row + uintptr(t.stride) + 7,
+		from, from + cacheLine, from + 2*cacheLine, from + 3*cacheLine, from + 4*cacheLine, from + 5*cacheLine, from + 6*cacheLine,
+	}
+	return 2 + int((to-from+cacheLine-1)/cacheLine)
+}

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	bytesPerWorker = 128 << 10 // of entries: about 2 ms of applying, which is worth waking a thread and taking a second core from reads
-	entryOverhead  = 64        // what an entry costs beyond its bytes, in bytes
-	fetchBytes     = 2 << 20   // read back for lagging peers in one Work
+	bytesPerWorker = 32 << 10 // of entries: about 2 ms of applying, which is worth waking a thread and taking a second core from reads
+	entryOverhead  = 64       // what an entry costs beyond its bytes, in bytes
+	fetchBytes     = 2 << 20  // read back for lagging peers in one Work
 	diskRetry      = 250 * time.Millisecond
 )
 
@@ -36,6 +36,11 @@ func (h *Host) runDisk() {
 		records, weight = h.prepare(w.Tasks, records[:0])
 		finished := h.applyRemovals(w.Tasks)
 		apply := func(i int) {
+			if i+1 < len(w.Tasks) {
+				if next := h.Held(w.Tasks[i+1].Shard); next != nil {
+					next.Prefetch()
+				}
+			}
 			if t := &w.Tasks[i]; !t.Late {
 				h.applyTask(t)
 			}
@@ -82,6 +87,11 @@ func (h *Host) applyRemovals(tasks []replica.Task) (finished func()) {
 // prepare deletes the shards that are to go, lists the records to log, and weighs the rest of the tasks in bytes.
 func (h *Host) prepare(tasks []replica.Task, records []wal.Record) (_ []wal.Record, weight int) {
 	h.drop(tasks)
+	for i := range tasks {
+		if sh := h.Held(tasks[i].Shard); sh != nil {
+			sh.PrefetchPosition()
+		}
+	}
 	for i := range tasks {
 		t := &tasks[i]
 		s := h.slots.get(t.Shard)

@@ -17,7 +17,7 @@ const (
 	// Phased frames go on once there is one for each gateway, or this long after the first.
 	phaseSlack = 20 * time.Millisecond
 	// shortSlack takes its place where the tick is cluster.ShortTick.
-	shortSlack = cluster.ShortTick / 5
+	shortSlack = 4 * time.Millisecond
 	// gatherBytes is enough work to be worth an fsync of its own.
 	gatherBytes = 1 << 20
 )

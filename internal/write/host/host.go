@@ -123,6 +123,7 @@ type Host struct {
 	frames     sync.Pool   // of *replica.Frame
 	resolvers  sync.Pool   // of *keys.Resolver
 	mergers    sync.Pool   // of *merger
+	memories   sync.Pool   // of *callMemory
 
 	checkpointLog rate.Sometimes // a full disk fails every shard
 	unmappedAt    atomic.Int64   // a time.Duration
@@ -173,6 +174,7 @@ func Start(cfg Config) (*Host, error) {
 		removing: make(chan struct{}, opensAtOnce),
 	}
 	h.resolvers.New = func() any { return new(keys.Resolver) }
+	h.memories.New = func() any { return new(callMemory) }
 	h.mergers.New = func() any { return new(merger) }
 	h.limit.Store(cfg.MaxLogBytes)
 	h.ballast.path = cfg.BallastFile

@@ -33,7 +33,7 @@ func submitTogether(t *testing.T, h *Host, frames ...[]byte) []batch.Outcome {
 	replies := make([][]byte, len(frames))
 	for i, frame := range frames {
 		answered.Add(1)
-		c := &call{writes: make([]pending, 1), unresolved: 1, answer: func(reply []byte, _ error) {
+		c := &call{memory: new(callMemory), writes: make([]pending, 1), unresolved: 1, answer: func(reply []byte, _ error) {
 			replies[i] = reply
 			answered.Done()
 		}}

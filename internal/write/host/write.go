@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/keys"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -22,10 +23,17 @@ type call struct {
 	phased     bool
 	isSteps    bool        // its entries are steps of moves
 	adoptions  batch.Frame // to log before its entries
+	memory     *callMemory
 	writes     []pending
 	unresolved int // under Host.mu
 	submitted  time.Time
 	answer     func([]byte, error)
+}
+
+// callMemory is kept for later calls. Its items are zero meanwhile.
+type callMemory struct {
+	writes []pending
+	reply  batch.Reply
 }
 
 // pending is one entry of a call.
@@ -96,7 +104,9 @@ func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 const quickFrame = 128 << 10
 
 func (h *Host) admit(c *call) {
-	c.writes = make([]pending, len(c.frame))
+	c.memory = h.memories.Get().(*callMemory)
+	c.memory.writes = slices.Grow(wire.Reuse(c.memory.writes), len(c.frame))[:len(c.frame)]
+	c.writes = c.memory.writes
 	c.unresolved = len(c.frame)
 	c.isSteps = batch.IsStep(c.frame[0].Data)
 	isNews := batch.IsNews(c.frame[0].Data)
@@ -217,15 +227,26 @@ func (h *Host) relay(ctx context.Context, req []byte) ([]byte, error) {
 	return h.cfg.Pool.Call(ctx, m.Members[r.To].Address, batch.WriteMethod, r.Frame)
 }
 
-func (h *Host) encodeReply(c *call) []byte {
+// encodeReply ends a call.
+func (h *Host) encodeReply(c *call) (encoded []byte) {
+	m := c.memory
+	m.reply = slices.Grow(wire.Reuse(m.reply), len(c.writes))[:len(c.writes)]
+	h.fillReply(m.reply, c.writes)
 	if c.keys != nil {
-		return h.reply(c.writes).AppendPacked(nil)
+		encoded = m.reply.AppendPacked(nil)
+	} else {
+		encoded = m.reply.Append(nil)
 	}
-	return h.reply(c.writes).Append(nil)
+	// An entry that has not committed may yet be applied, and write its result.
+	if !slices.ContainsFunc(m.reply, func(o batch.Outcome) bool { return o.Status != batch.Committed }) {
+		clear(m.writes)
+		clear(m.reply)
+		h.memories.Put(m)
+	}
+	return encoded
 }
 
-func (h *Host) reply(writes []pending) batch.Reply {
-	reply := make(batch.Reply, len(writes))
+func (h *Host) fillReply(reply batch.Reply, writes []pending) {
 	for i := range writes {
 		w := &writes[i]
 		reply[i] = batch.Outcome{Status: w.status, Cause: w.cause}
@@ -251,7 +272,6 @@ func (h *Host) reply(writes []pending) batch.Reply {
 	}
 	h.askForNews(reply)
 	reply[0].Sent = time.Now().UnixMicro()
-	return reply
 }
 
 // askForNews overrules the shards that say that they need no news, unless the cluster has always been small. A shard that

@@ -12,6 +12,9 @@ import (
 // maxReadings bounds the ways in which a group's ambiguous keys are tried. Each is a further chance of 2^-64 to pass the check wrongly.
 const maxReadings = 1 << 10
 
+// ahead is how many searches' cells are fetched while as many others are searched.
+const ahead = 16
+
 // These stand for the samples that are left out. No store gives such refs.
 var (
 	unknown    = batch.MakeRef(1<<32-2, 0)
@@ -34,6 +37,7 @@ type Resolver struct {
 	decoded batch.Batch
 	floats  []batch.Float // of all entries
 	entries []decodedEntry
+	tables  []*Table // parallel to entries
 	result  []Entry
 
 	// refs has an item for each sample of the frame: each entry's floats, and then its histograms.
@@ -83,8 +87,14 @@ func (r *Resolver) Resolve(frame batch.Frame, sent *batch.Keys, tableOf func(ent
 		return nil, errNoGroup
 	}
 	r.refs = append(wire.Reuse(r.refs), r.sent...)
+	r.tables = r.tables[:0]
+	for i := range r.entries {
+		r.tables = append(r.tables, tableOf(i))
+	}
+	r.prefetch(0)
 	for i, e := range r.entries {
-		t, shard, firstHistogram := tableOf(i), uint32(frame[i].Shard), e.refs[0]+e.floats[1]-e.floats[0]
+		r.prefetch(i + 1)
+		t, shard, firstHistogram := r.tables[i], uint32(frame[i].Shard), e.refs[0]+e.floats[1]-e.floats[0]
 		r.lookUp(t, shard, e.refs[0], firstHistogram, 0)
 		if firstHistogram < e.refs[1] {
 			r.lookUp(t, shard, firstHistogram, e.refs[1], FirstHistogram)
@@ -100,6 +110,7 @@ func (r *Resolver) Resolve(frame batch.Frame, sent *batch.Keys, tableOf func(ent
 		r.result = append(r.result, r.finish(e, allPass))
 	}
 	clear(r.entries)
+	clear(r.tables)
 	return r.result, nil
 }
 
@@ -139,16 +150,9 @@ func (r *Resolver) lookUp(t *Table, shard uint32, from, to, place int) {
 	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	const ahead = 32 // searches whose cache misses overlap
 	for i := from; i < to; i++ {
-		if (i-from)%ahead == 0 {
-			var lines [2 * ahead]uintptr
-			some := r.sent[i:min(i+ahead, to)]
-			for k, sent := range some {
-				lines[2*k] = t.lineLocked(sent.Slot())
-				lines[2*k+1] = lines[2*k] + 64
-			}
-			lane.Prefetch(lines[:2*len(some)])
+		if (i-from)%ahead == 0 && i+ahead < to {
+			r.prefetchLocked(t, i+ahead, to)
 		}
 		sent := r.sent[i]
 		if sent.Provisional() {
@@ -175,6 +179,27 @@ func (r *Resolver) lookUp(t *Table, shard uint32, from, to, place int) {
 			}
 			g.choices = append(g.choices, c)
 		}
+	}
+}
+
+// prefetchLocked fetches the cells of up to ahead samples.
+func (r *Resolver) prefetchLocked(t *Table, from, to int) {
+	var lines [2 * ahead]uintptr
+	some := r.sent[from:min(from+ahead, to)]
+	for k, sent := range some {
+		lines[2*k] = t.lineLocked(sent.Slot())
+		lines[2*k+1] = lines[2*k] + 64
+	}
+	lane.Prefetch(lines[:2*len(some)])
+}
+
+// prefetch fetches the first cells that an entry needs.
+func (r *Resolver) prefetch(entry int) {
+	if entry < len(r.tables) && r.tables[entry] != nil {
+		t, e := r.tables[entry], &r.entries[entry]
+		t.mu.RLock()
+		r.prefetchLocked(t, e.refs[0], e.refs[1])
+		t.mu.RUnlock()
 	}
 }
 
