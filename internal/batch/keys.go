@@ -143,3 +143,6 @@ func (o *Outcome) readPlain(in *wire.Reader) {
 		o.Fence = in.Uvarint()
 	}
 }
+
+// StoredNothing reports whether a Committed entry of a keyed frame was not logged, since all of its samples are to be sent again.
+func (o *Outcome) StoredNothing() bool { return o.Position.Index == 0 && len(o.Result.Rejects) > 0 }

@@ -7,22 +7,26 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 )
 
-// EachWritable visits the live series and streams that a sender may write by ref without defining them. That leaves out those
-// of a metric that is moving, and loaded ones, whose first sender must ask its tenant's quota. visit runs without the lock.
-func (sh *Shard) EachWritable(visit func(batch.Ref, labels.Labels)) {
+// Slots returns a number that is above the slot of every live series.
+func (sh *Shard) Slots() (n uint32) {
+	sh.reading(func() { n = uint32(len(sh.live.places)) })
+	return n
+}
+
+// EachWritable visits the live series and streams, in the slots [first, end), that a sender may write by ref without defining
+// them. That leaves out those of a metric that is moving, and loaded ones, whose first sender must ask its tenant's quota.
+// visit runs without the lock.
+func (sh *Shard) EachWritable(first, end uint32, visit func(batch.Ref, labels.Labels)) {
 	type writable struct {
 		ref  batch.Ref
 		lset labels.Labels
 	}
 	some := make([]writable, 0, viewLen)
-	for from, more := uint32(0), true; more; from += viewLen {
-		some, more = some[:0], false
+	for from := first; from < end; from += viewLen {
+		some = some[:0]
 		sh.reading(func() {
-			if sh.err != nil {
-				return
-			}
-			more = int(from) < len(sh.live.places)
-			for slot := from; slot < from+viewLen; slot++ {
+			end = min(end, uint32(len(sh.live.places)))
+			for slot := from; slot < min(from+viewLen, end) && sh.err == nil; slot++ {
 				if sh.live.has(slot) && sh.isWritable(slot) {
 					some = append(some, writable{sh.live.id(slot).ref, sh.live.labels(slot)})
 				}

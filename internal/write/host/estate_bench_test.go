@@ -124,6 +124,13 @@ func BenchmarkEstateTicks(b *testing.B) {
 	b.ReportMetric(float64(cpuTime()-before)/float64(timed*samples), "cpu-ns/sample")
 	b.ReportMetric((sent()-framed)/float64(timed*samples), "frame-B/sample")
 	b.ReportMetric(float64(r.host(0).log.Size()-logged)/float64(timed*samples), "log-B/sample")
+
+	before = cpuTime()
+	for _, s := range r.host(0).slots.all() {
+		s.keys.table.Store(nil)
+		r.host(0).recallKeys(r.control.Map(), s.id)
+	}
+	b.ReportMetric(float64(cpuTime()-before)/float64(max(r.host(0).knownKeys(), 1)), "recall-ns/series")
 }
 
 func frameBytes(b *testing.B, registry *prometheus.Registry) float64 {

@@ -63,11 +63,15 @@ func (h *Host) recallKeys(m *cluster.Map, id cluster.ShardID) *keyTable {
 		return t
 	}
 	t, hasher := &keyTable{secret: m.KeySecret}, keys.NewHasher(m.KeySecret)
-	usage := sh.Usage()
-	series := make([]batch.KnownSeries, 0, usage.Series+usage.Streams)
-	sh.EachWritable(func(ref batch.Ref, lset labels.Labels) {
-		series = append(series, batch.KnownSeries{Key: hasher.Labels(lset).Series(), Ref: ref})
+	const step = 32 << 10 // slots; a shard of millions of series would hold its writes up for seconds on one core
+	pieces := make([][]batch.KnownSeries, (sh.Slots()+step-1)/step)
+	inParallel(len(pieces), runtime.GOMAXPROCS(0), func(i int) {
+		keyOf := hasher.Neighbours()
+		sh.EachWritable(uint32(i)*step, uint32(i+1)*step, func(ref batch.Ref, lset labels.Labels) {
+			pieces[i] = append(pieces[i], batch.KnownSeries{Key: keyOf(lset).Series(), Ref: ref})
+		})
 	})
+	series := slices.Concat(pieces...)
 	if len(series) > 0 {
 		t.Learn(series)
 		t.recall.Store(rand.Uint32() | 1)
@@ -120,6 +124,10 @@ func (h *Host) resolveKeys(c *call, logFull bool) error {
 	for i, resolved := range entries {
 		e, w := &c.frame[i], &c.writes[i]
 		switch {
+		case resolved.IsEmpty && tables[i] != nil:
+			w.isEmpty, w.keyCut, w.fence, w.recall = true, resolved.Cut, e.Fence, 0
+			w.status = batch.Committed
+			c.unresolved--
 		case resolved.Data != nil:
 			e.Data, w.keyCut = resolved.Data, resolved.Cut
 		case h.mayMerge(*e, logFull):

@@ -44,7 +44,9 @@ func TestANewPrimaryRecallsKeysAndAsksForNewsUntilItIsTold(t *testing.T) {
 	r := newRig(t, 3, 1, nil)
 	r.control.edit(useKeys)
 	unknown := []batch.Reject{{Cause: batch.UnknownRef}}
-	require.Equal(t, unknown, r.commitKeyed(keyedFrame("m", 1, 1)).Result.Rejects)
+	first := r.commitKeyed(keyedFrame("m", 1, 1))
+	require.Equal(t, unknown, first.Result.Rejects)
+	require.True(t, first.StoredNothing())
 	r.commit(batch.Entry{Data: sampleEntry("m", 1)})
 	var load batch.Builder
 	load.From(batch.Sender{Replica: batch.History})

@@ -39,6 +39,7 @@ type callMemory struct {
 // pending is one entry of a call.
 type pending struct {
 	reserved  *[2]string // the tenants' names that its new series were vetted for, if it has any
+	isEmpty   bool       // once its unknown keys are taken out, so it is answered with no position and is not logged
 	describes bool       // it has metadata
 
 	// merged is the number of its floats, if those are to share an entry with the next write's. They are in floats until then.
@@ -118,9 +119,13 @@ func (h *Host) admit(c *call) {
 		c.answer(nil, err)
 		return
 	}
+	if c.unresolved == 0 { // At a cluster's first scrape, the labels need not wait behind other requests' for a commit.
+		c.answer(h.encodeReply(c), nil)
+		return
+	}
 	for i := range c.frame {
 		c.writes[i].call = c
-		if c.writes[i].merged == 0 {
+		if c.writes[i].merged == 0 && !c.writes[i].isEmpty {
 			c.adoptions = h.appendAdoptions(c.adoptions, c.frame[i].Shard)
 			stamped = h.prepareEntry(stamped, &c.frame[i], &c.writes[i], logFull)
 		}
@@ -186,7 +191,7 @@ func (h *Host) submit(calls []*call) {
 				n.Submit(e.Shard, e.Data, nil)
 			}
 			for i, e := range c.frame {
-				if w := &c.writes[i]; w.merged > 0 {
+				if w := &c.writes[i]; w.merged > 0 || w.isEmpty {
 					continue
 				} else if w.cause != "" {
 					h.resolveLocked(w, batch.Refused, w.cause)

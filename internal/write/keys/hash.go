@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 )
 
 // Key is a 128-bit hash under a secret.
@@ -41,8 +40,8 @@ func (h Hasher) Sum(p []byte) Key {
 		return h.secret.sum(p)
 	}
 	k := h.secret.sum(nil).With(uint64(len(p))) // as no decoder's sequence begins
-	for block := range slices.Chunk(p, blockLen) {
-		k = k.Then(h.secret.sum(block))
+	for ; len(p) > 0; p = p[min(len(p), blockLen):] {
+		k = k.Then(h.secret.sum(p[:min(len(p), blockLen)]))
 	}
 	return k
 }

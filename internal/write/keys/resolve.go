@@ -30,6 +30,8 @@ type Entry struct {
 	Data   []byte
 	// Cut is set with Data. It has the samples that were left out.
 	Cut *batch.Cut
+	// IsEmpty says that those were all that the entry had.
+	IsEmpty bool
 }
 
 // Resolver resolves one frame at a time, and keeps its memory for the next. The zero value is ready.
@@ -267,7 +269,9 @@ func (r *Resolver) finish(e decodedEntry, allPass bool) Entry {
 		b.Histograms[i].Ref = refs[len(floats)+i]
 	}
 	data, cut := b.WithoutSamples(make([]batch.Cause, len(b.Defines)), causeOf)
-	return Entry{Data: data, Cut: cut}
+	isLeftOut := func(ref batch.Ref) bool { return ref == unknown || ref == unverified }
+	isEmpty := e.rest == nil && !slices.ContainsFunc(refs, func(ref batch.Ref) bool { return !isLeftOut(ref) })
+	return Entry{Data: data, Cut: cut, IsEmpty: isEmpty}
 }
 
 func causeOf(ref batch.Ref, _ *batch.Claim, _ float64) batch.Cause {

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/lane"
 )
 
 // Table maps the keys of one shard's series to their refs. It is safe for concurrent use, and the zero value is empty.
@@ -61,7 +62,10 @@ func (t *Table) Learn(series []batch.KnownSeries) {
 	if most := t.used + len(series); 16*most > mostLoad*t.homes {
 		t.resizeLocked(most)
 	}
-	for _, s := range series {
+	for i, s := range series {
+		if i+ahead < len(series) {
+			lane.Prefetch([]uintptr{t.lineLocked(series[i+ahead].Key.Short)})
+		}
 		if s.Key.Short != 0 {
 			t.putLocked(cell{s.Key.Short, s.Ref.Slot(), s.Ref.Gen(), uint32(s.Key.Tail), uint32(s.Key.Tail >> 32)})
 		}

@@ -261,6 +261,9 @@ func (d *delivery) receive(c *call, reply batch.Reply) {
 func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 	switch o.Status {
 	case batch.Committed:
+		if d.round.keyed && o.StoredNothing() {
+			return d.round.commit(id, &o.Result)
+		}
 		if o.Result.Fenced {
 			d.fences.learn(id, o.Result.Fence)
 			d.round.refence(id, o, time.Now())
