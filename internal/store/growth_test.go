@@ -190,6 +190,17 @@ func overlappingSelectors(count int) dimension {
 	return onSeries(func([]batch.Ref) []byte { return d.Append(nil) })
 }
 
+func packedFloats(keyed bool) dimension {
+	return onSeries(func(refs []batch.Ref) []byte {
+		var p batch.Packer
+		p.Reset(keyed)
+		for _, ref := range refs {
+			p.Float(ref, grownAt+1000, 1)
+		}
+		return p.Append(nil)
+	})
+}
+
 // dimensionsByKind is by an entry's second byte. The stamp of kind 6 is on every write.
 func dimensionsByKind() map[byte]map[string]dimension {
 	return map[byte]map[string]dimension{
@@ -217,7 +228,9 @@ func dimensionsByKind() map[byte]map[string]dimension {
 			}
 			return u.Append(nil)
 		})},
-		6: {},
+		6:  {},
+		24: {"packed floats": packedFloats(false)},
+		25: {"packed keys": packedFloats(true)},
 		15: {"registers": onSeries(func(refs []batch.Ref) []byte {
 			var puts []register.Put
 			for i := range slices.Backward(refs) {

@@ -105,7 +105,7 @@ func (a axis) pickAll(hashes []uint64) (picked []int) {
 
 // CellOf returns the cell of a series. A missing label is replaced by the next finer one: job, instance, pod, all labels.
 func (s Shape) CellOf(ls labels.Labels) int {
-	src := Source{ls.Get(model.MetricNameLabel), ls.Get(model.JobLabel), ls.Get(model.InstanceLabel), ls.Get(PodLabel)}
+	src := Source{ls.Get(model.MetricNameLabel), PodOf(ls.Get)}
 	cell, _ := s.cellOf(xxhash.Sum64String(src.Metric), &src, func() uint64 { return seriesHash(ls) })
 	return cell
 }

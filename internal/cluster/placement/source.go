@@ -2,8 +2,14 @@ package placement
 
 import "github.com/cespare/xxhash/v2"
 
-// A Source has the values of the labels that place most series. Each may be empty.
-type Source struct{ Metric, Job, Instance, Pod string }
+// A Source has the labels that place most series: the metric's name, and the hashes of the others as in a Pod.
+type Source struct {
+	Metric string
+	Pod
+}
+
+// HashOf returns the hash of a job or an instance, as in a Pod.
+func HashOf(value string) uint64 { return hashOf(value) }
 
 // MaybeShardOf is ShardOf for a gateway that has not built the labels. It returns false if other labels have a part.
 func (l Layout) MaybeShardOf(src *Source) (int, bool) {
@@ -23,15 +29,15 @@ func (s Shape) MaybeCellOf(src *Source) (int, bool) {
 // cellOf returns false if it needs allLabels, which gives the seriesHash, and that is nil.
 func (s Shape) cellOf(metric uint64, src *Source, allLabels func() uint64) (cell int, ok bool) {
 	finest := func(byPod bool) (uint64, bool) {
-		if byPod && src.Pod != "" {
-			return NameOf(src.Pod), true
+		if byPod && src.Name != 0 {
+			return src.Name, true
 		}
 		if allLabels == nil {
 			return 0, false
 		}
 		return allLabels(), true
 	}
-	job, instance := hashOf(src.Job), hashOf(src.Instance)
+	job, instance := src.Job, src.Instance
 	first := s.Bands * s.Rows
 	for _, split := range s.Splits {
 		if split.Job == job && split.Instance == instance {

@@ -125,43 +125,6 @@ func (a *Arena) Frozen(strip uint32, want lane.Mask) (*Table, lane.Mask) {
 // PrefetchLen is the most that PrefetchInserts takes.
 const PrefetchLen = 256
 
-// AppendTableLines appends the addresses of what AppendEndLines reads, for lane.Prefetch.
-func (a *Arena) AppendTableLines(lines []uintptr, strips []uint32) []uintptr {
-	first := uintptr(unsafe.Pointer(unsafe.SliceData(a.current.tables)))
-	for _, strip := range strips {
-		lines = append(lines, first+uintptr(strip)*unsafe.Sizeof(Table{}))
-	}
-	return lines
-}
-
-// AppendEndLines appends the addresses that appends to the first tables of some strips will touch. lines must have room for
-// EndLines of each.
-func (a *Arena) AppendEndLines(lines []uintptr, strips []uint32) []uintptr {
-	n := len(lines)
-	for _, strip := range strips {
-		n += a.firstTable(strip).endLines((*[EndLines]uintptr)(lines[n : n+EndLines]))
-	}
-	return lines[:n]
-}
-
-const (
-	cacheLine = 64
-	// EndLines is the cache lines of a new row's two ends, and those of 16 tracks.
-	EndLines = 2 + lane.Count*trackSize/cacheLine + 1
-)
-
-// endLines lists the cache lines that an append touches, and returns their number. It has no loop that depends on the table, since
-// mispredicting that would cost as much as the rest.
-func (t *Table) endLines(lines *[EndLines]uintptr) int {
-	data := uintptr(unsafe.Pointer(unsafe.SliceData(t.data)))
-	row := data + uintptr(t.rowAt(t.Len()))
-	*lines = [...]uintptr{
-		row, row + uintptr(t.stride) + 7,
-		data, data + cacheLine, data + 2*cacheLine, data + 3*cacheLine, data + 4*cacheLine,
-	}
-	return 2 + int((data%cacheLine+uintptr(t.start)+cacheLine-1)/cacheLine)
-}
-
 // Append adds a sample that is later than the others of a live series, and returns about how many bytes that took. The first
 // in a generation takes at least one.
 func (a *Arena) Append(b *Buffer, time int64, v float64) (size int) {

@@ -6,6 +6,8 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+const cacheLine = 64
+
 // StripLines is the most addresses that AppendStripLines appends.
 const StripLines = 3
 
@@ -112,7 +114,7 @@ func (t *Table) laneLines(lines *[LaneLines]uintptr, lanes lane.Mask) int {
 	from &^= cacheLine - 1
 	*lines = [...]uintptr{
 		row - uintptr(t.stride)/2, row + uintptr(t.stride) + 7,
-		from, from + cacheLine, from + 2*cacheLine, from + 3*cacheLine, from + 4*cacheLine, from + 5*cacheLine, from + 6*cacheLine,
+		from, from + cacheLine, from + 2*cacheLine, from + 3*cacheLine, from + 4*cacheLine,
 	}
 	return 2 + int((to-from+cacheLine-1)/cacheLine)
 }

@@ -76,3 +76,6 @@ func Term(tail uint64, shard uint32, place int) uint64 {
 
 // FirstHistogram is above the place of any float.
 const FirstHistogram = 1 << 30
+
+// Minus undoes Plus.
+func (k Key) Minus(label Key) Key { return Key{k.A - label.A, k.B - label.B} }

@@ -120,6 +120,11 @@ type message struct {
 	keyer          *route.Keyer // while it is decoded into a keyed request
 	data           []byte
 	exemplarLabels []labels.Label
+	// These have the labels that the keyer has. In 1.0 they are the first keyedCount fields of a series, and in 2.0 refs.
+	keyedFields []byte
+	keyedSizes  [route.MaxKeyedLabels]uint16
+	keyedCount  int
+	keyedRefs   []uint32
 	// 2.0 only.
 	symbols   []symbol
 	refs      []uint32
@@ -229,6 +234,8 @@ func (b *body) decode(req *route.Request) error {
 		return err
 	}
 	b.message.keyer = req.Keyer()
+	b.message.keyedFields, b.message.keyedCount = nil, 0
+	b.message.keyedRefs = b.message.keyedRefs[:0]
 	if b.Version == V2 {
 		err = b.message.decodeV2(req, b.Mode)
 	} else {

@@ -1,6 +1,9 @@
 package remotewrite
 
 import (
+	"encoding/binary"
+	"math/bits"
+
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
@@ -46,17 +49,17 @@ func (m *message) decodeV1(req *route.Request) error {
 
 func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error {
 	// Senders put the labels first, so one hash covers them all.
-	f := fields{data: data}
+	f, keyedLabels := fields{data: data}, 0
 	if m.keyer == nil {
 		f.at = skipShortLabels(data)
 	} else {
-		f.at = m.addShortLabels(data)
+		f.at, keyedLabels = m.keyLabels(data)
 	}
 	end := f.at
 	more := f.next()
+	isKeyed := m.keyer != nil && !(more && f.tag == v1Label)
 	for ; more && f.tag == v1Label; more = f.next() {
 		end = f.at
-		m.addLabel(f.bytes())
 	}
 	var key route.Key
 	if m.keyer == nil {
@@ -79,13 +82,13 @@ func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error 
 		case v1Label:
 			key = key.With(1).Then(m.hasher.Sum(f.bytes()))
 			req.Rekey(key)
-			m.addLabel(f.bytes())
+			isKeyed = false
 		default:
 			f.unknown(1, 4)
 		}
 	}
-	if m.keyer != nil {
-		m.keyer.End()
+	if isKeyed {
+		m.keyer.End(keyedLabels)
 	}
 	return f.err()
 }
@@ -102,35 +105,71 @@ func skipShortLabels(data []byte) (at int) {
 	return at
 }
 
-// addShortLabels is skipShortLabels that gives the labels to the keyer. It stops at one that is not encoded as senders do.
-func (m *message) addShortLabels(data []byte) (at int) {
-	keyer, hasher := m.keyer, m.keyer.Hasher()
-	for at+1 < len(data) && data[at] == v1Label && data[at+1] < 0x80 {
-		end := at + 2 + int(data[at+1])
-		if end > len(data) || end < at+6 {
+// keyLabels gives the keyer the leading labels, as far as they are encoded as senders do. It returns their end and their number.
+func (m *message) keyLabels(data []byte) (at, count int) {
+	last, sizes, lastCount := m.keyedFields, &m.keyedSizes, m.keyedCount
+	for {
+		// One comparison passes over all the labels up to the next that differs from the last series'.
+		for same := commonPrefix(data[at:], last); count < lastCount && int(sizes[count]) <= same; count++ {
+			size := int(sizes[count])
+			same, at, last = same-size, at+size, last[size:]
+		}
+		label, rest, ok := cutField(data[at:], v1Label)
+		if !ok || count == route.MaxKeyedLabels {
 			break
 		}
-		label := data[at+2 : end]
-		nameEnd := 2 + int(label[1])
-		if label[0] != v1Name || nameEnd+2 > len(label) || label[nameEnd] != v1Value || nameEnd+2+int(label[nameEnd+1]) != len(label) {
+		name, valueField, hasName := cutField(label, v1Name)
+		value, extra, hasValue := cutField(valueField, v1Value)
+		if !hasName || len(extra) > 0 || (!hasValue && len(valueField) > 0) {
 			break
 		}
-		keyer.Add(view(label[2:nameEnd]), view(label[nameEnd+2:]), hasher.Sum(label))
-		at = end
+		m.keyer.Set(count, view(name), view(value), m.keyer.Hasher().Sum(label))
+		if count < lastCount {
+			last = last[sizes[count]:]
+		}
+		sizes[count] = uint16(len(data) - len(rest) - at)
+		at += int(sizes[count])
+		count++
 	}
-	return at
+	m.keyedFields, m.keyedCount = data, count
+	return at, count
 }
 
-// addLabel gives the keyer, if there is one, a label in any encoding.
-func (m *message) addLabel(encoded []byte) {
-	if m.keyer == nil {
-		return
+// commonPrefix returns how many leading bytes are equal.
+func commonPrefix(a, b []byte) (n int) {
+	size := min(len(a), len(b))
+	for ; n+16 <= size; n += 16 {
+		x, y := (*[16]byte)(a[n:n+16]), (*[16]byte)(b[n:n+16])
+		low := binary.LittleEndian.Uint64(x[:8]) ^ binary.LittleEndian.Uint64(y[:8])
+		high := binary.LittleEndian.Uint64(x[8:]) ^ binary.LittleEndian.Uint64(y[8:])
+		if low != 0 {
+			return n + bits.TrailingZeros64(low)/8
+		} else if high != 0 {
+			return n + 8 + bits.TrailingZeros64(high)/8
+		}
 	}
-	if l, ok := labelV1(encoded); ok {
-		m.keyer.Add(l.Name, l.Value, m.keyer.Hasher().Label(l.Name, l.Value))
-	} else {
-		m.keyer.GiveUp()
+	for n < size && a[n] == b[n] {
+		n++
 	}
+	return n
+}
+
+// cutField cuts off a leading field that has some tag, and a length of up to two bytes in its shortest form.
+func cutField(data []byte, tag byte) (value, rest []byte, ok bool) {
+	if len(data) < 2 || data[0] != tag {
+		return nil, nil, false
+	}
+	from, size := 2, int(data[1])
+	if size >= 0x80 {
+		if len(data) < 3 || data[2]-1 >= 0x7f {
+			return nil, nil, false
+		}
+		from, size = 3, size&0x7f|int(data[2])<<7
+	}
+	if from+size > len(data) {
+		return nil, nil, false
+	}
+	return data[from : from+size], data[from+size:], true
 }
 
 func labelV1(encoded []byte) (l labels.Label, ok bool) {

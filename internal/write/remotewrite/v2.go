@@ -122,16 +122,23 @@ func (m *message) keyV2(req *route.Request) {
 		req.Rekey(key)
 		return
 	}
-	for i := 0; i < len(m.refs); i += 2 {
-		name, value := m.text(m.refs[i]), m.text(m.refs[i+1])
-		known := &m.labelKeys[int(m.refs[i+1])%len(m.labelKeys)]
-		if refs := uint64(m.refs[i])<<32 + uint64(m.refs[i+1]) + 1; known.refs != refs {
-			known.refs = refs
-			known.key = m.keyer.Hasher().Label(name, value)
-		}
-		m.keyer.Add(name, value, known.key)
+	if len(m.refs) > 2*route.MaxKeyedLabels {
+		return
 	}
-	m.keyer.End()
+	for i := 0; i < len(m.refs); i += 2 {
+		name, value := m.refs[i], m.refs[i+1]
+		if i < len(m.keyedRefs) && name == m.keyedRefs[i] && value == m.keyedRefs[i+1] {
+			continue
+		}
+		known := &m.labelKeys[int(value)%len(m.labelKeys)]
+		if refs := uint64(name)<<32 + uint64(value) + 1; known.refs != refs {
+			known.refs = refs
+			known.key = m.keyer.Hasher().Label(m.text(name), m.text(value))
+		}
+		m.keyer.Set(i/2, m.text(name), m.text(value), known.key)
+	}
+	m.keyedRefs = append(m.keyedRefs[:0], m.refs...)
+	m.keyer.End(len(m.refs) / 2)
 }
 
 // description is a series' metadata. Its refs are within the symbol table, if it

@@ -2,6 +2,7 @@ package route
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -30,35 +31,64 @@ type clusterHasher struct {
 	secret string
 }
 
+// MaxKeyedLabels is the most labels that a Keyer takes of one series.
+const MaxKeyedLabels = 64
+
 // Keyer finds the key and the shard of one series after another, without building their labels. The key must be that of the
 // labels as they are stored. Wherever that is in doubt, the series is left unplaced, and placeByLabels is the slow twin.
+//
+// Neighbours mostly differ in a label or two. So a decoder sets only the positions that have changed.
 type Keyer struct {
 	req    *Request
 	hasher *clusterHasher // nil unless the request is keyed
 	tenant tenant.ID
 	prefix string // of the tenant's stored names
-	// noted has a bit for the length and first byte of each name that note must see.
+	// noted has a bit for the length and first byte of each name that has a role.
 	noted      [32]uint32
 	labelBytes int64 // of all series so far
 
-	// Of the current series.
-	sum      Key
-	count    int
-	source   placement.Source
-	nameKey  Key
-	isOdd    bool
-	replicas []labels.Label // those that nameStream reads
+	labels [MaxKeyedLabels + 1]keyedLabel // zero from count on
+	count  int
+	size   int
+	sum    Key           // of the labels that are stored as they come
+	byRole [roles]uint64 // a bit for each position
+	// changed has a bit for each role that has gained or lost a label since the last End.
+	changed uint8
 
-	// Neighbours mostly have the same source and replica, so the last results are kept.
-	lastSource   placement.Source
-	lastShard    cluster.ShardID
-	lastNameKey  Key
-	lastSpared   bool
-	lastReplicas []labels.Label
-	streamKey    Key
-	hasStreamKey bool
-	storedName   []byte
+	// These follow from the labels that have roles.
+	source        placement.Source
+	shard         cluster.ShardID
+	storedNameKey Key
+	replicas      []labels.Label
+	streamKey     Key
+	isSpared      bool // by all drop rules
+	isPlaced      bool
+	hasStream     bool
+	storedName    []byte
 }
+
+type keyedLabel struct {
+	labels.Label
+	key    Key    // what it adds to the sum
+	ownKey Key    // of the name, which the sum gets as it is stored
+	hash   uint64 // of a job, an instance or a pod
+	role   role
+}
+
+// role is what a label does besides being stored.
+type role uint8
+
+const (
+	noRole role = iota
+	nameRole
+	jobRole
+	instanceRole
+	podRole
+	replicaRole // Request.nameStream reads it
+	roles
+
+	placingRoles = 1<<nameRole | 1<<jobRole | 1<<instanceRole | 1<<podRole
+)
 
 // Keyer makes the request name its series by their keys, and returns nil if it cannot. It must come after From and before
 // Series. A load keeps to the gateway's table, since a sender that takes a loaded series up must define it to meet its quota.
@@ -75,7 +105,8 @@ func (r *Request) Keyer() *Keyer {
 	}
 	r.readReplicaLabels()
 	k := &r.keyer
-	*k = Keyer{req: r, hasher: hasher, tenant: id}
+	k.req, k.hasher, k.tenant = r, hasher, id
+	k.changed = 1<<roles - 1
 	k.prefix, _ = id.StoredName("")
 	placing := []string{model.MetricNameLabel, model.JobLabel, model.InstanceLabel, placement.PodLabel, batch.StreamLabel, batch.OperatorShardLabel}
 	for _, names := range [...][]string{placing, batch.ReplicaLabels[:], r.replicaLabels} {
@@ -93,97 +124,112 @@ func (r *Request) isKeyed() bool { return r.keyer.hasher != nil }
 // Hasher returns the one from which the keys of labels must come.
 func (k *Keyer) Hasher() Hasher { return k.hasher.Hasher }
 
-// Add takes a label of the current series, and its key as by Hasher.Label. The strings must last until Resolve.
-func (k *Keyer) Add(name, value string, key Key) {
-	k.count++
-	k.labelBytes += int64(len(name) + len(value) + 2)
+// Set replaces the label at a position, which is at most the number of those that the series has so far. key is as by
+// Hasher.Label. The strings must last until Resolve.
+func (k *Keyer) Set(position int, name, value string, key Key) {
+	l := &k.labels[position]
+	k.clear(l, position)
+	k.count = max(k.count, position+1)
+	k.size += len(name) + len(value)
+	l.Name, l.Value, l.key, l.role = name, value, key, noRole
 	if name == "" || value == "" || k.noted[len(name)%32]>>(name[0]%32)&1 != 0 {
-		k.note(name, value, key)
-		return
+		k.giveRole(l)
+		k.byRole[l.role] |= 1 << position
+		k.changed |= 1 << l.role
 	}
-	k.sum = k.sum.Plus(key)
+	k.sum = k.sum.Plus(l.key)
 }
 
-func (k *Keyer) note(name, value string, key Key) {
-	once := func(field *string) {
-		k.isOdd = k.isOdd || *field != ""
-		*field = value
-	}
+func (k *Keyer) clear(l *keyedLabel, position int) {
+	k.sum = k.sum.Minus(l.key)
+	k.size -= len(l.Name) + len(l.Value)
+	k.byRole[l.role] &^= 1 << position
+	k.changed |= 1 << l.role
+}
+
+func (k *Keyer) giveRole(l *keyedLabel) {
 	switch {
-	case name == model.MetricNameLabel:
-		k.isOdd = k.isOdd || value == ""
-		once(&k.source.Metric)
-		k.nameKey = key
-		return
-	case value == "": // Such a label is none.
-		return
-	case name == model.JobLabel:
-		once(&k.source.Job)
-	case name == model.InstanceLabel:
-		once(&k.source.Instance)
-	case name == placement.PodLabel:
-		once(&k.source.Pod)
-	case name == batch.StreamLabel || name == batch.OperatorShardLabel || k.req.replicaLabels.NamesReplica(name):
-		k.replicas = append(k.replicas, labels.Label{Name: name, Value: value})
-		return
+	case l.Name == model.MetricNameLabel:
+		l.role, l.key, l.ownKey = nameRole, Key{}, l.key
+	case l.Value == "": // Such a label is none.
+		l.key = Key{}
+	case l.Name == model.JobLabel:
+		l.role, l.hash = jobRole, placement.HashOf(l.Value)
+	case l.Name == model.InstanceLabel:
+		l.role, l.hash = instanceRole, placement.HashOf(l.Value)
+	case l.Name == placement.PodLabel:
+		l.role, l.hash = podRole, placement.NameOf(l.Value)
+	case l.Name == batch.StreamLabel || l.Name == batch.OperatorShardLabel || k.req.replicaLabels.NamesReplica(l.Name):
+		l.role, l.key = replicaRole, Key{}
 	}
-	k.sum = k.sum.Plus(key)
 }
 
-// GiveUp says that the decoder cannot Add all labels of the current series.
-func (k *Keyer) GiveUp() { k.isOdd = true }
-
-// End gives the request's current series the labels that were added since the last End.
-func (k *Keyer) End() {
-	s := &k.req.series[len(k.req.series)-1]
-	if !k.isOdd && k.count < MaxLabels && k.source.Metric != "" && k.placeSource() && k.keyStream() {
-		s.key = k.sum.Plus(k.lastNameKey).Plus(k.streamKey)
-		s.place = place{byKey, k.lastShard}
-		s.spared = k.lastSpared
+// End gives the request's current series the labels at the first count positions. Without it, the series is left unplaced.
+func (k *Keyer) End(count int) {
+	for ; k.count > count; k.count-- {
+		k.clear(&k.labels[k.count-1], k.count-1)
+		k.labels[k.count-1] = keyedLabel{}
 	}
-	k.sum = Key{}
-	k.count = 0
-	k.source = placement.Source{}
-	k.isOdd = false
-	k.replicas = k.replicas[:0]
+	if k.changed&placingRoles != 0 {
+		k.isPlaced = k.placeSource()
+	}
+	if k.changed&(1<<replicaRole) != 0 {
+		k.hasStream = k.keyStream()
+	}
+	k.changed = 0
+	k.labelBytes += int64(k.size + 2*count)
+	if s := &k.req.series[len(k.req.series)-1]; k.isPlaced && k.hasStream {
+		s.key = k.sum.Plus(k.storedNameKey).Plus(k.streamKey)
+		s.place = place{byKey, k.shard}
+		s.spared = k.isSpared
+	}
 }
 
-// placeSource sets lastShard, lastNameKey and lastSpared, or reports false.
-func (k *Keyer) placeSource() bool {
-	if k.source == k.lastSource {
-		return true
+// first returns the first label that has a role, or an empty one.
+func (k *Keyer) first(r role) *keyedLabel {
+	return &k.labels[bits.TrailingZeros64(k.byRole[r])]
+}
+
+// placeSource sets source, shard, isSpared and storedNameKey, or reports false. A series that has a label twice may be placed
+// anywhere, since no stored series has its key.
+func (k *Keyer) placeSource() (ok bool) {
+	name := k.first(nameRole)
+	if bits.OnesCount64(k.byRole[nameRole]) != 1 || name.Value == "" {
+		return false
 	}
-	stored, nameKey := k.source, k.nameKey
+	if name.Value != k.source.Metric {
+		k.source.Metric = name.Value
+		k.isSpared = k.req.drops != nil && !k.req.drops.MayMatch(name.Value)
+	}
+	k.source.Pod = placement.Pod{Name: k.first(podRole).hash, Job: k.first(jobRole).hash, Instance: k.first(instanceRole).hash}
+	stored := k.source
+	k.storedNameKey = name.ownKey
 	if k.tenant != tenant.Default {
 		k.storedName = append(append(k.storedName[:0], k.prefix...), stored.Metric...)
 		stored.Metric = unsafe.String(unsafe.SliceData(k.storedName), len(k.storedName))
-		nameKey = k.hasher.Label(model.MetricNameLabel, stored.Metric)
+		k.storedNameKey = k.hasher.Label(model.MetricNameLabel, stored.Metric)
 	} else if tenant.IsReserved(stored.Metric) { // It would have the key of another tenant's series.
 		return false
 	}
-	shard, ok := k.req.layout.Directory().MaybeShardOf(&stored)
-	if ok {
-		k.lastSource = k.source
-		k.lastShard = shard
-		k.lastNameKey = nameKey
-		k.lastSpared = k.req.drops != nil && !k.req.drops.MayMatch(k.source.Metric)
-	}
+	k.shard, ok = k.req.layout.Directory().MaybeShardOf(&stored)
 	return ok
 }
 
-// keyStream sets streamKey to the key of what nameStream makes of the series' replicas, or reports false.
+// keyStream sets streamKey to the key of what nameStream makes of the labels with replicaRole, or reports false.
 func (k *Keyer) keyStream() bool {
-	if k.hasStreamKey && slices.Equal(k.replicas, k.lastReplicas) {
+	r := k.req
+	r.list = r.list[:0]
+	for positions := k.byRole[replicaRole]; positions != 0; positions &= positions - 1 {
+		r.list = append(r.list, k.labels[bits.TrailingZeros64(positions)].Label)
+	}
+	if k.hasStream && slices.Equal(r.list, k.replicas) { // They have only moved, as behind a bucket's le.
 		return true
 	}
-	r := k.req
-	r.list = append(r.list[:0], k.replicas...)
+	k.replicas = append(k.replicas[:0], r.list...)
 	r.nameStream()
 	lset, _, err := validLabels(r.list, &r.scratch)
-	k.lastReplicas = append(k.lastReplicas[:0], k.replicas...)
 	k.streamKey = k.hasher.Labels(lset)
-	k.hasStreamKey = err == nil
-	return k.hasStreamKey
+	return err == nil
 }
 
 // placeByLabels finds the keys and shards that the Keyer has not. It leaves invalid series for defineUntil to reject.

@@ -52,14 +52,16 @@ func (b oneSource) write(w *route.Writer, times ...int64) error {
 	keyer := req.Keyer()
 	for i, id := range b.ids {
 		req.Series(route.Key{}, uint32(i))
+		position := 0
 		b.lset(id).Range(func(l labels.Label) {
 			key := keyer.Hasher().Label(l.Name, l.Value)
 			if l.Name == "i" {
 				key.B = uint64(id%b.shorts) << 40
 			}
-			keyer.Add(l.Name, l.Value, key)
+			keyer.Set(position, l.Name, l.Value, key)
+			position++
 		})
-		keyer.End()
+		keyer.End(position)
 		for _, t := range times {
 			if v, isFloat := b.value(id).(float64); isFloat {
 				req.Float(t, v)

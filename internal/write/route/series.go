@@ -59,8 +59,7 @@ func (w *Writer) writePiece(ctx context.Context, piece computed, size int64, sin
 	for i, s := range piece {
 		if keyer != nil {
 			req.Series(Key{}, uint32(i))
-			s.Metric.Range(func(l labels.Label) { keyer.Add(l.Name, l.Value, keyer.hasher.Label(l.Name, l.Value)) })
-			keyer.End()
+			keyer.take(s.Metric)
 		} else {
 			encoded = s.Metric.Bytes(encoded)
 			req.Series(w.hasher.Sum(encoded).With(computedKeys), uint32(i))
@@ -77,6 +76,21 @@ func (w *Writer) writePiece(ctx context.Context, piece computed, size int64, sin
 	}
 	_, err = req.Commit()
 	return err
+}
+
+// take gives the request's current series some labels.
+func (k *Keyer) take(lset labels.Labels) {
+	if lset.Len() > MaxKeyedLabels {
+		return
+	}
+	position := 0
+	lset.Range(func(l labels.Label) {
+		if position >= k.count || l != k.labels[position].Label {
+			k.Set(position, l.Name, l.Value, k.hasher.Label(l.Name, l.Value))
+		}
+		position++
+	})
+	k.End(position)
 }
 
 // computedKeys sets the keys of computed series apart from those of a decoder that has the same bytes for other labels.
