@@ -45,7 +45,7 @@ func datings() map[string][]string {
 		},
 		"it decides when work is done, or in what pieces": {
 			"store keepTails", "store/shardfile MergeSpan", "store oldSamples", "store/moves sliceEnd",
-			"write/host busyLocked", "write/host reply", "write/route armLocked", "write/route deletePiecemeal",
+			"write/host busyLocked", "write/host fillReply", "write/route armLocked", "write/route deletePiecemeal",
 			"write/route expire", "write/route submit",
 		},
 		"the map's clock overrules one that is behind, and one that is ahead only keeps more": {
