@@ -43,10 +43,10 @@ func (l *Log) locate(shard cluster.ShardID, i uint64) (segment, int64, bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	x := l.shards[shard]
-	if x == nil || i < x.first || i-x.first >= uint64(len(x.offsets)) {
+	if first, end := x.span(); i < first || i >= end {
 		return segment{}, 0, false
 	}
-	offset := x.offsets[i-x.first]
+	offset := x.offset(i)
 	return *l.segmentAt(offset), offset, true
 }
 

@@ -18,23 +18,16 @@ type Backlog struct {
 	Idle    int64 // and since the last
 }
 
-// after returns the offsets of the entries after an index.
-func (x *index) after(i uint64) []int64 {
-	if x == nil {
-		return nil
-	}
-	return x.offsets[min(max(i+1, x.first)-x.first, uint64(len(x.offsets))):]
-}
-
 // Backlog describes a shard's entries after an index.
 func (l *Log) Backlog(shard cluster.ShardID, after uint64) Backlog {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	offsets := l.shards[shard].after(after)
-	if len(offsets) == 0 {
+	x := l.shards[shard]
+	first, end := x.after(after)
+	if first >= end {
 		return Backlog{}
 	}
-	return Backlog{len(offsets), l.end - offsets[0], l.end - offsets[len(offsets)-1]}
+	return Backlog{int(end - first), l.end - x.offset(first), l.end - x.offset(end-1)}
 }
 
 // Forget drops a shard's entries. They stay in the files until trimmed, and the next Open may find them again.
@@ -98,7 +91,8 @@ func (l *Log) detachLocked(needed func(cluster.ShardID) uint64, keepFor time.Dur
 		if count == 0 {
 			return nil
 		}
-		for offsets := x.after(needed(id)); len(offsets) > 0 && count > 0 && l.segments[count-1].end > offsets[0]; {
+		first, end := x.after(needed(id))
+		for first < end && count > 0 && l.segments[count-1].end > x.offset(first) {
 			count--
 		}
 	}
@@ -108,9 +102,7 @@ func (l *Log) detachLocked(needed func(cluster.ShardID) uint64, keepFor time.Dur
 	spent := l.segments[:count]
 	l.segments = slices.Clone(l.segments[count:])
 	for _, x := range l.shards {
-		n, _ := slices.BinarySearch(x.offsets, spent[count-1].end)
-		x.first = x.first + uint64(n)
-		x.offsets = x.offsets[n:]
+		x.dropBefore(spent[count-1].end)
 	}
 	return spent
 }

@@ -73,12 +73,6 @@ type segment struct {
 	mapped     []byte    // all of it, during Mapped
 }
 
-// index says where a shard's entries lie. Its offsets increase.
-type index struct {
-	first   uint64
-	offsets []int64
-}
-
 // Open reads the log in dir, which it creates if need be.
 func Open(dir string, opts Options) (*Log, error) {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, 16<<20)
@@ -112,10 +106,7 @@ func (l *Log) note(r *Record, offset int64) {
 		x = &index{}
 		l.shards[r.Shard] = x
 	}
-	if r.Pos.Index < x.first || r.Pos.Index-x.first > uint64(len(x.offsets)) || len(x.offsets) == 0 {
-		x.first = r.Pos.Index
-	}
-	x.offsets = append(x.offsets[:r.Pos.Index-x.first], offset)
+	x.put(r.Pos.Index, offset)
 }
 
 // Append writes records durably. After an error none of them is in the log, and Append may be called again.
