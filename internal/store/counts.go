@@ -51,6 +51,8 @@ type tally struct {
 type counts struct {
 	groups  map[Group]Count
 	counter Counter // or nil
+	// skipsLate is nil, or reports that the counter has no use for Late series at present.
+	skipsLate func() bool
 
 	// paused says that the shard is replaying its log, and no series has a standing yet. It had had savedBirths by its checkpoint.
 	paused      bool
@@ -304,9 +306,21 @@ func (sh *Shard) changedGroup(slot uint32) Group {
 	return last.Group
 }
 
+// SkipLateWhile spares the search for Late series while skips returns true. During a load of history that is every series, and
+// four fifths of a Review.
+func (sh *Shard) SkipLateWhile(skips func() bool) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.counts.skipsLate = skips
+}
+
+func (c *counts) wantsLate() bool {
+	return c.counter != nil && (c.skipsLate == nil || !c.skipsLate())
+}
+
 // appendLate appends a series if it is Late. v is its timesOf.
 func (sh *Shard) appendLate(dst []Late, slot uint32, v Vitals, now time.Time) []Late {
-	if sh.counts.counter == nil || v.Oldest > v.Newest || !v.Ended(now) {
+	if v.Oldest > v.Newest || !v.Ended(now) || !sh.counts.wantsLate() {
 		return dst
 	}
 	late := Late{Weight: int64(sh.live.tallyAt(slot).weight), EndsAt: math.MaxInt64, RetiresAt: math.MaxInt64}

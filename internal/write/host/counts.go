@@ -18,6 +18,8 @@ const (
 	// The shards are reviewed this often, or as seldom as reviewRate demands. At 11 ns a series, that is 2% of a core.
 	reviewEvery = 5 * time.Second
 	reviewRate  = 2_000_000 // series a second
+	// Late series take twenty times as long to review. The node then rests for this many times as long as that took.
+	restPerReview = 4
 
 	tellRefusalsEvery = 5 * time.Second
 )
@@ -41,8 +43,15 @@ func (c *shardCounter) replace(old, next *store.Shard) {
 		old.SetCounter(nil)
 	}
 	if next != nil {
+		next.SkipLateWhile(c.limit.isRoomy)
 		next.SetCounter(c.count)
 	}
+}
+
+// isRoomy reports whether the ledger would ignore late series, even after the entries that are under way.
+func (l *seriesLimit) isRoomy() bool {
+	limit := l.max.Load()
+	return l.resident.Load() < limit/2-limit/uncheckedPart
 }
 
 // count is a store.Counter.
@@ -73,12 +82,14 @@ func (c *shardCounter) during(r *reservation, apply func()) {
 
 // runReviews takes the series that have fallen silent out of the counts. No write waits for it.
 func (h *Host) runReviews() {
-	for {
+	for took := time.Duration(0); ; {
 		pause := time.Duration(h.series.resident.Load()) * time.Second / reviewRate
-		if !pulse.Sleep(h.ctx, pulse.Until(max(reviewEvery, pause))) {
+		if !pulse.Sleep(h.ctx, pulse.Until(max(reviewEvery, pause, min(restPerReview*took, time.Minute)))) {
 			return
 		}
+		began := time.Now()
 		h.series.review(h.slots.held())
+		took = time.Since(began)
 	}
 }
 
