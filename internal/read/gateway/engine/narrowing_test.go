@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
@@ -78,4 +80,17 @@ func TestAJoinWithOnePodReadsTheSameInAFleetTenTimesAsLarge(t *testing.T) {
 		require.Equal(t, engine.PathSummary, res.Trace.Path)
 		require.EqualValues(t, 1, res.Trace.Leaves[0].Series)
 	}
+}
+
+func TestKnownANarrowedJoinLacksTheNotesOfSeriesThatMatchNothing(t *testing.T) {
+	g := nodesWorld(t, 2000).gateway(engine.Config{})
+	req := engine.Request{Query: `rate(load[5m]) and on (node) info{pod="none"}`, End: noon}
+	require.NotEmpty(t, g.check(req).Infos, "load is no counter's name")
+	req.Query = `rate(load[5m]) and on (node) info{pod="other"}`
+	res, err := g.Query(t.Context(), req)
+	require.NoError(t, err)
+	if len(res.Infos) == 0 {
+		err = errors.New("the note about the metric's name is missing")
+	}
+	knownbug.Open(t, "narrowed-join-lacks-notes", err)
 }
