@@ -14,10 +14,10 @@ The nodes' count and size are all that is known beforehand, so those must decide
 assignment. *Reads* are the series that 4,000 selectors of rules and panels select, and 50 for each shard that they ask, on the two warm replicas. Both figures are the busiest node over the median,
 before anything has moved. **It is a model, with no summaries and no hints.** The design was chosen on seed 1.
 
-| nodes | before: series; reads | bundles parted | and the spread of today | which is | shards asked, from 5.2 | largest shard, millions, from 22.6 |
+| nodes | before: series; reads | bundles parted | today | its spread | shards asked, from 5.2 | largest shard, millions, from 22.6 |
 |---|---|---|---|---|---|---|
-| 6 | 1.12; 1.14 | not done | 1.12; 1.14 | 8 | 5.2 | |
-| 9 | 1.03; 1.44 | 1.01; 1.14 | 1.01; 1.14 | 8 | 5.2 | |
+| 6 | 1.12; 1.14 | | 1.12; 1.14 | 8 | 5.2 | |
+| 9 | 1.03; 1.44 | 1.01; 1.14 | 1.03; 1.44: [not parted](#nine-real-nodes) | 8 | 5.2 | |
 | 18 | 1.46; 1.70 | 1.08; 1.31 | 1.05; 1.38 | 16 | 10 | |
 | 30 | 1.81; 6.9 | 1.08; 1.81 | 1.06; 1.20 | 24 | 16 | |
 | 60 | 2.77; 15 | 1.32; 2.66 | 1.08; 1.36 | 48 | 31 | 4.8 |
@@ -27,10 +27,25 @@ before anything has moved. **It is a model, with no summaries and no hints.** Th
 **Wrong guess: I had blamed the spread, and it was mostly the bundle.** With whole bundles, a spread of 128 still left 1.82 and 1.86 on 90 nodes. Parting them needs no new format, since a bundle only
 tells the assignment what to keep together.
 
-The price is messages. A selector asked 1.3 primaries, and now asks 4.5 of 9 and 26 of 60. At 3,000 selectors a second and 60 µs a frame, that is about 0.6 cores of the estate's 18 and 4.5 of ten estates' 150, by arithmetic.
-Gateways choose among two warm replicas, so they send fewer. A spread that grows with the nodes keeps the shards asked of each node, and the parts of summaries on it, as they are on nine.
+The price is messages. A selector asked 1.3 primaries, and now asks 26 of 60. Gateways choose among two warm replicas, so they send fewer frames than that.
+A spread that grows with the nodes keeps the shards asked of each node, and the parts of summaries on it, as they are on nine.
 
-On 400 small nodes that price is not worth paying: [bundles](fewer-nodes.md) were made for them, and a part that burdens such a node is small enough to move in seconds. So the rule is for nodes of 12 GiB or more.
+### Nine real nodes
+
+I first parted bundles from nine nodes on, and reckoned 60 µs a frame. **It was about 400.** Nine nodes, a gateway and the benchmark shared four cores of a crowded machine, with 600,000 series and 300 queries a second.
+The runs alternated. No query failed, and none of 428 checked answers differed.
+
+| bundles, seed | the busiest node over the median: CPU; memory | cores: nodes + gateway | frames a second | panel p99; rule p99, ms |
+|---|---|---|---|---|
+| whole, 11 | 1.22; 1.04 | 0.78 + 0.38 | 446 | 95; 29 |
+| parted, 11 | 1.14; 1.05 | 1.08 + 0.42 | 1,119 | 74; 32 |
+| whole, 12 | 1.21; 1.08 | 0.82 + 0.39 | 457 | 89; 33 |
+| parted, 12 | 1.13; 1.04 | 1.04 + 0.40 | 1,118 | 112; 43 |
+
+So three teams keep their bundles, and parting begins at twelve nodes. "assign: place by heat, and found a cluster of large nodes evenly" has the loser.
+At that cost, the frames of ten estates would take up to 30 of their 150 cores. Here nearly each frame woke an idle process, so a busy node should pay less. That was not measured.
+
+On 400 small nodes the price is not worth paying either: [bundles](fewer-nodes.md) were made for them, and a part that burdens such a node is small enough to move in seconds. So the rule is for nodes of 12 GiB or more.
 
 | other option | why not |
 |---|---|

@@ -78,8 +78,9 @@ func First(m *cluster.Map) {
 	m.Shards = make([]cluster.Shard, m.Layout.Shards)
 	f := survey(m, Reports{})
 	m.Copies = f.copies
-	// A bundle has most of a popular metric of one job, such as cAdvisor's. With one or two teams that evens out by itself.
-	if cluster.Dense(m.Members) && f.staying >= 3*MaxCopies {
+	// A bundle has most of a popular metric of one job, such as cAdvisor's. Up to three teams that evens out well enough, and
+	// parting it would send two and a half times the frames.
+	if cluster.Dense(m.Members) && f.staying >= 4*MaxCopies {
 		f.bundle = 1
 	}
 	for first := 0; first < len(m.Shards); first += f.bundle {

@@ -198,7 +198,7 @@ func TestRaceOfLayoutsOnTheEstate(t *testing.T) {
 func TestLargeNodesTakeAnEstateEvenlyBeforeAnythingMoves(t *testing.T) {
 	t.Parallel()
 	s := sampleEstate(t, 1, 0.1, 100_000, 1000)
-	for _, nodes := range []int{6, 9, 30, 60, 90} {
+	for _, nodes := range []int{6, 9, 12, 30, 60, 90} {
 		f := s.placeOn(placement.Default().ForDense(nodes), nodes, largeNode)
 		t.Logf("%2d nodes: %v", nodes, f)
 		require.Less(t, f.series, 1.7, "%d nodes", nodes)

@@ -26,8 +26,8 @@ func TestANewClusterSpreadsItsMetricsAsItsNodesNeed(t *testing.T) {
 		spread     int
 		hasBundles bool
 	}{
-		{6, large, false, 8, true},
-		{9, large, false, 8, false},
+		{9, large, false, 8, true},
+		{12, large, false, 8, false},
 		{60, large, false, 48, false},
 		{60, large, true, 8, false},
 		{60, small, false, 8, true},
