@@ -85,7 +85,7 @@ const (
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
 func (st *snapshot) append(dst []byte) []byte {
-	const usualSeries = 50 // bytes
+	const usualSeries = 80 // bytes
 	size := usualSeries*len(st.live.series) + len(st.live.places)
 	dst = append(slices.Grow(dst, size), taggedState...)
 	dst = stateProgress.Append(dst, st.appendProgress)

@@ -1,6 +1,9 @@
 package labelpool
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // A destination is a Pool or a Stored. Its methods return what a set or a Ref needs of an item.
 type destination interface {
@@ -138,6 +141,9 @@ type Stored struct{ Pairs, Sets []byte }
 
 // Fill returns the means to add sets of a Text to s.
 func (s *Stored) Fill(from Text) *Copier {
+	const pairBytes = 3 // for each byte of sets, in Kubernetes' series
+	s.Pairs = slices.Grow(s.Pairs, pairBytes*len(from.Sets))
+	s.Sets = slices.Grow(s.Sets, len(from.Sets))
 	return (&Copier{from: from, to: s}).expect(len(from.Sets))
 }
 

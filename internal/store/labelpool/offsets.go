@@ -2,7 +2,7 @@ package labelpool
 
 import "math/bits"
 
-// offsets gives a number by an offset. It is a map, and takes a third of the built-in one's time, which was a fifth of a restart.
+// offsets gives a number by an offset. Unlike a built-in map, it adds one with a single search.
 // The zero value is empty.
 type offsets struct {
 	cells []offsetCell // open addressing; at most half full
