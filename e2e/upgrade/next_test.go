@@ -37,7 +37,7 @@ func nextRelease() map[string][]edit {
 			{endOfFile, `const entryCounted, entryNote wire.Field = 900, wire.Optional + 900`},
 		},
 		"write/host/write.go": {
-			{`c.frame\[i\].Data = `, `if e.Counted { stamped = batch.AppendCounted(stamped, data) }; $0`},
+			{`sent.Data = `, `if e.Counted { stamped = batch.AppendCounted(stamped, data) }; $0`},
 		},
 		"batch/batch.go": {
 			{`type Batch struct \{`, `$0 Counted bool;`},

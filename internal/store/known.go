@@ -46,7 +46,7 @@ func (sh *Shard) isWritable(slot uint32) bool {
 	if s.is(aStream) {
 		slot = sh.replicas.Of(slot).Slot()
 	}
-	return sh.moves.State.AdmitRef(sh.metricOf(slot).name) == widen.Proceed
+	return sh.moves.AdmitRef(sh.metricOf(slot).name) == widen.Proceed
 }
 
 // Retired returns those of some refs that name no live series. It reuses the list.

@@ -28,7 +28,7 @@ type Entry struct {
 	// Floats is all that the entry has, if Data is nil. It lasts until the Resolver is used again.
 	Floats []batch.Float
 	Data   []byte
-	// Cut is set with Data. It has the samples that were left out.
+	// Cut has the samples that were left out of Data, or is nil.
 	Cut *batch.Cut
 	// IsEmpty says that those were all that the entry had.
 	IsEmpty bool
@@ -78,6 +78,13 @@ type option struct {
 // fails its check although all of its keys were found, one of them belongs to a new series, and all are batch.UnknownRef.
 func (r *Resolver) Resolve(frame batch.Frame, sent *batch.Keys, tableOf func(entry int) *Table) ([]Entry, error) {
 	checks := sent.Checks
+	r.result = r.result[:0]
+	if len(checks) == 0 { // It has only series with their labels.
+		for _, e := range frame {
+			r.result = append(r.result, Entry{Data: e.Data})
+		}
+		return r.result, nil
+	}
 	if err := r.decode(frame, sent.Time); err != nil {
 		return nil, err
 	}
@@ -107,7 +114,6 @@ func (r *Resolver) Resolve(frame batch.Frame, sent *batch.Keys, tableOf func(ent
 		r.judge(&r.groups[i])
 		allPass = allPass && r.groups[i].failure == 0
 	}
-	r.result = r.result[:0]
 	for _, e := range r.entries {
 		r.result = append(r.result, r.finish(e, allPass))
 	}
@@ -135,7 +141,7 @@ func (r *Resolver) decode(frame batch.Frame, baseTime int64) error {
 		e.refs[1] = len(r.sent)
 		if !b.HasOnlyFloats() {
 			e.rest = new(*b)
-			*b = batch.Batch{}
+			*b = batch.Batch{Floats: b.Floats}
 		}
 		r.entries = append(r.entries, e)
 	}

@@ -252,3 +252,29 @@ func (r *Request) placeByLabels() error {
 	}
 	return nil
 }
+
+// preferLabels sends a request with labels at once if it has many samples of each series, as history does. The labels then add
+// little, while an unknown key would send all of those samples round twice.
+func (r *Request) preferLabels() {
+	const manySamples = 16
+	if !r.isKeyed() || len(r.floats)+len(r.histograms) < manySamples*len(r.series) {
+		return
+	}
+	for i := range r.series {
+		r.series[i].ref = noRef
+	}
+}
+
+// hasKeys reports whether any of a part's samples goes by key.
+func (p *part) hasKeys() bool {
+	if !p.isKeyed() {
+		return false
+	}
+	for _, run := range p.Request.runs[p.runs.from:p.runs.to] {
+		if slices.ContainsFunc(p.floats[run.from:run.to], func(f floatSample) bool { return f.short != 0 }) {
+			return true
+		}
+	}
+	histograms := p.Request.histograms[p.histograms.from:p.histograms.to]
+	return slices.ContainsFunc(histograms, func(h histogramSample) bool { return p.series[h.series].ref == byKey })
+}

@@ -105,6 +105,22 @@ func TestAGatewayThatHasNeverSeenASeriesSendsNoLabels(t *testing.T) {
 	})
 }
 
+func TestHistoryGoesWithItsLabelsAtOnceAndIsThenKnownByKey(t *testing.T) {
+	simulateKeys(t, func(t *testing.T, c *routetest.Cluster) {
+		body, w := oneSource{span(0, 10), 1 << 20}, c.Writer(t, route.Config{})
+		var times []int64
+		for at := range int64(16) {
+			times = append(times, at)
+		}
+		require.NoError(t, body.write(w, times...))
+		c.Wait()
+		require.Equal(t, 3, c.Counts().Frames, "one for the shard, and two of news")
+		require.NoError(t, body.write(w, 16))
+		require.Equal(t, 10, c.Counts().Defines)
+		require.Len(t, c.Samples(), 170)
+	})
+}
+
 func TestKnownSeriesWithOneShortKeyAreToldApartWithoutLabels(t *testing.T) {
 	simulateKeys(t, func(t *testing.T, c *routetest.Cluster) {
 		body, w := oneSource{ids{1, 2, 101, 102}, 100}, c.Writer(t, route.Config{})

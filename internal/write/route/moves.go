@@ -75,11 +75,12 @@ func (r *Request) followMoves() {
 }
 
 // takeUnlike takes out the parts that need a round of their own. An entry pins one version of a metric, so that is those
-// routed by other grids than the first. And a frame is keyed as a whole or not at all.
+// routed by other grids than the first. A frame is keyed as a whole or not at all. And a node must build an entry anew
+// if it has a short key, which those that only define series are spared.
 func takeUnlike(parts []part) (same, others []part) {
-	first := parts[0].Request
+	first, hasKeys := parts[0].Request, parts[0].hasKeys()
 	return takeOut(parts, func(p part) bool {
-		return !sameGrids(p.layout.Grids, first.layout.Grids) || p.isKeyed() != first.isKeyed()
+		return !sameGrids(p.layout.Grids, first.layout.Grids) || p.isKeyed() != first.isKeyed() || p.hasKeys() != hasKeys
 	})
 }
 

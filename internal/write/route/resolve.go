@@ -32,6 +32,7 @@ func (r *Request) Resolve(body Body) error {
 	} else if err := r.placeByLabels(); err != nil {
 		return err
 	}
+	r.preferLabels()
 	r.rejectOvertaking()
 	r.spend()
 	_, err := r.defineUntil(r.Full)

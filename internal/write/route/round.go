@@ -109,10 +109,13 @@ func (r *writeBatch) build(parts []part, fences fenceList) {
 	r.pending = r.pending.emptied(shards)
 	r.touched = r.touched.emptied(64 * len(r.pending) * len(parts))
 	r.keyed = parts[0].isKeyed()
-	r.checks.reset(parts)
+	r.checks.reset(nil)
 	r.keys.Time = 0
-	if r.keyed && len(parts[0].floats) > 0 {
-		r.keys.Time = parts[0].floats[0].t
+	if parts[0].hasKeys() {
+		r.checks.reset(parts)
+		if floats := parts[0].floats; len(floats) > 0 {
+			r.keys.Time = floats[0].t
+		}
 	}
 	r.sortItems()
 	r.encode()
