@@ -19,7 +19,7 @@ import (
 )
 
 // pruneKeysEvery is far less than a retired series' ref takes to be given again.
-const pruneKeysEvery = 2 * time.Minute
+const pruneKeysEvery = 10 * time.Minute
 
 // keyTable is what the primary of a shard knows of its series' keys. Backups have none.
 type keyTable struct {
@@ -143,7 +143,7 @@ func (h *Host) resolveKeys(c *call, logFull bool) error {
 
 // runKeys frees the keys of retired series, and those of shards that this node no longer leads.
 func (h *Host) runKeys() {
-	const looks = 16 // in a period
+	const looks = 64 // in a period
 	for look := 0; pulse.Sleep(h.ctx, pulse.Until(pruneKeysEvery/looks)); look++ {
 		m := h.cfg.Control.Map()
 		for _, s := range h.slots.all() {
