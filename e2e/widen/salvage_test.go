@@ -88,7 +88,7 @@ func TestASalvageThatCannotGoOnWaitsForTheOperator(t *testing.T) {
 			c, end := rig.Start(t, rig.Options{Shards: 8, Spread: 2}), rig.Now(1)
 			var old []promql.Series
 			for i := range series {
-				old = append(old, rig.Series(fmt.Sprintf(`%s{job="old",instance="i%0500d"}`, moving, i), end, end, 1, func(int) float64 { return 1 }))
+				old = append(old, rig.Series(fmt.Sprintf(`%s{job="old",instance="i%0150d"}`, moving, i), end, end, 1, func(int) float64 { return 1 }))
 			}
 			rig.NewClient(t, c.URL).Write(old...)
 			putBack := copyNodes(c)

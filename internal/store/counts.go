@@ -64,7 +64,7 @@ type counts struct {
 	changes []Change // that groups and counter have not been given yet
 	late    []Late   // likewise
 
-	resident, bytes atomic.Int64 // see SeriesMemory, which reads them without mu
+	resident, bytes, textBytes atomic.Int64 // see SeriesMemory, which reads them without mu
 }
 
 // MetricCount is what one metric has on a shard. A series whose newest sample a restore or an import has brought is in
@@ -170,7 +170,7 @@ func (sh *Shard) recount(now time.Time) {
 		c.late = sh.appendLate(c.late, slot, v, now)
 	}
 	if len(c.changes)+len(c.late) > 0 {
-		c.bytes.Store(sh.seriesBytes())
+		sh.measureSeries()
 		c.publish()
 	}
 	c.touched = nil
@@ -356,7 +356,7 @@ func (sh *Shard) Review(now time.Time) {
 		}
 		more = int(from+reviewRun) < len(sh.live.places)
 		changed, late = sh.reviewFrom(from, now, changed[:0], late[:0])
-		sh.counts.bytes.Store(sh.seriesBytes())
+		sh.measureSeries()
 		if len(late) > 0 {
 			sh.counts.counter(nil, late)
 		}

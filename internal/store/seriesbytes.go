@@ -6,11 +6,19 @@ import "unsafe"
 type SeriesMemory struct {
 	Weight int64 // as in Count.Resident
 	Bytes  int64
+	// TextBytes is the part of Bytes that is the labels' text.
+	TextBytes int64
 }
 
 // SeriesMemory is as of the last entry that changed the counts, or the last Review. It takes no lock.
 func (sh *Shard) SeriesMemory() SeriesMemory {
-	return SeriesMemory{Weight: sh.counts.resident.Load(), Bytes: sh.counts.bytes.Load()}
+	return SeriesMemory{Weight: sh.counts.resident.Load(), Bytes: sh.counts.bytes.Load(), TextBytes: sh.counts.textBytes.Load()}
+}
+
+// measureSeries renews SeriesMemory's bytes. The caller holds mu.
+func (sh *Shard) measureSeries() {
+	sh.counts.bytes.Store(sh.seriesBytes())
+	sh.counts.textBytes.Store(int64(sh.live.pool.PairBytes()))
 }
 
 // MapBytes is about what a map takes for each entry. Its tables are between 7/16 and 7/8 full.

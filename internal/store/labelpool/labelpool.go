@@ -52,6 +52,9 @@ func (p *Pool) SetLive(sets int) {
 // Bytes returns the pool's memory, with that of the pairs which it was the first to put in the Dictionary.
 func (p *Pool) Bytes() int { return cap(p.Sets) + 4*len(p.variants.slots) + p.brought }
 
+// PairBytes returns the part of Bytes that is in the Dictionary.
+func (p *Pool) PairBytes() int { return p.brought }
+
 // Add adds labels as wire.AppendLabels wrote them. They become a base.
 func (p *Pool) Add(encoded []byte) Ref {
 	var capacity [128]byte

@@ -14,6 +14,8 @@ const (
 	measurePart = 256
 	// The published limit moves in steps of this part, so that the controller need not hear of each new series.
 	limitStep = 128
+	// When many series retire, the labels' text is copied to a new dictionary and to checkpoints while the old one is still in use.
+	textCopies = 2
 	// A node that is tight collects this often, or it would not learn for minutes that memory has been freed.
 	tightCollectEvery = 5 * time.Second
 )
@@ -59,7 +61,7 @@ func (l *seriesLimit) measureLocked() {
 		if sh := s.held.Load(); sh != nil {
 			one := sh.SeriesMemory()
 			series.Weight += one.Weight
-			series.Bytes += one.Bytes
+			series.Bytes += one.Bytes + textCopies*one.TextBytes
 		}
 	}
 	l.mu.Lock()
