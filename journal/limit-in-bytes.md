@@ -77,3 +77,23 @@ Huge targets often time out, so with no bound a quota would fail against a commo
 It looks for series that came back, and not only for a count above the ceiling. Otherwise a quota that is set on a runaway would refuse the rollback that follows.
 
 Three narrow losses stay among the known issues: a brief dip, markers that a restart forgets, and blame before an upgrade is final. They have three causes, and I found no one rule for them.
+
+## Floods
+
+`BenchmarkFloods` offers three nodes of 512 MiB new series as fast as four cores allow, and reads their anonymous memory every 20 ms. No cgroup bounded them. The collector lets garbage fill 90%, so that is the floor of the figures.
+Each is one run. A steady job lost no write in any.
+
+| flood | seconds | peak, percent of `--memory` |
+|---|---|---|
+| siblings; labels of 4 kB; a metric and a job each; pairs; cheap series and then costly ones | 35, before the fixes below | 69; 87; 84; 83; 83 |
+| one node has half the memory | likewise | 88 |
+| wide queries and their summaries | 60 to 100 | 121, then 115, then 97 |
+| churn with long labels | 35; 110; 80 | 89; 205; then 94 |
+| churn, wide queries and a restart | 110; 70 | 151, then **138** |
+
+The first runs all passed, and I took that for proof. They ended before any series retired, and their queries were cheap.
+
+- **Queries.** A summary's part counted only once it was built, and an evicted summary left its labels in the interner. Renewing a label pool took 96 MB of tables. Mending those gave 115. Wide queries also take over a third more than they count, so their share went from 2/5 of the rest to 1/4.
+- **Churn.** When the series retired, their text was in the old dictionary, in the new one and in a checkpoint at once. It now counts three times. The estate shares its text, and is counted at 124 bytes with that.
+  Copying less at a time would be the better fix, and would give such series their room back.
+- **All at once** still fails, and was not profiled. Hours of churn were not run.
