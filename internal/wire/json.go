@@ -80,10 +80,16 @@ func (j JSON) Encode(v any) []byte {
 
 // Decode fills what v points to.
 func (j JSON) Decode(text []byte, v any) error {
+	hasRequired := bytes.Contains(text, []byte(requiredMark+`":`))
+	// Nearly every text has only known fields. Finding out which required ones are unknown takes twice as long as decoding, and
+	// after the loss of a zone every member decodes the views of all shards.
+	if hasRequired && json.Unmarshal(text, v, plainOptions, json.RejectUnknownMembers(true)) == nil {
+		return nil
+	}
 	if err := json.Unmarshal(text, v, j.options()); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if !bytes.Contains(text, []byte(requiredMark+`":`)) {
+	if !hasRequired {
 		return nil
 	}
 	// A field is known if v gives it back with no help from a Keeper.
