@@ -58,6 +58,8 @@ type Reports struct {
 	// Away holds the nodes that have been down, or of no use, for longer than a restart takes, and Lost those of them whose
 	// replicas should be rebuilt elsewhere.
 	Away, Lost map[cluster.ID]bool
+	// JustDown holds the nodes that have been down for only seconds. An overloaded node misses heartbeats for that long.
+	JustDown map[cluster.ID]bool
 	// Stuck holds the nodes that get no further with their copies. They keep their replicas, and are given no more.
 	Stuck map[cluster.ID]bool
 	// Steady says that this leader has heard most nodes for longer than a restart takes. Until then the cluster may be starting,
@@ -103,7 +105,7 @@ func Next(m *cluster.Map, r Reports) {
 	if f.callOffOverflows() {
 		f = survey(m, r)
 	}
-	f.rescue(r.Steady)
+	f.rescue(r)
 	f.repair()
 	f.drainFull()
 	if r.Loads != nil && !r.Filling {

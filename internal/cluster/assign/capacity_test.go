@@ -206,6 +206,28 @@ func TestShardsThatAreDownAreCopiedFirstAndAtOnce(t *testing.T) {
 	require.Zero(t, w.shardsWith(1))
 }
 
+// A zone is down, and an overloaded node of another misses its heartbeats.
+func TestANodeThatIsSilentForAMomentHasNoShardCopied(t *testing.T) {
+	w := filledWorld(t, 12, 0, 40)
+	away, silent := w.m.Shards[0].Replicas[0], w.m.Shards[0].Replicas[1]
+	moves := func() int {
+		Next(w.m, w.r)
+		return len(slices.DeleteFunc(slices.Clone(w.m.Shards), func(s cluster.Shard) bool { return !s.Rebuilding }))
+	}
+	w.r.Steady = true
+	w.setState(away, cluster.Down)
+	w.r.Away[away] = true
+	w.round()
+	w.setState(silent, cluster.Down)
+	w.r.JustDown = map[cluster.ID]bool{silent: true}
+	require.Zero(t, moves())
+
+	w.r.JustDown = nil
+	require.NotZero(t, moves())
+	w.setState(silent, cluster.Up)
+	require.Zero(t, moves(), "the shards are up again, and the other node may yet return")
+}
+
 func TestASecondCopyGetsRoomThatAThirdDoesNot(t *testing.T) {
 	w := filledWorld(t, 6, 0, 84)
 	w.lose(w.m.Shards[0].Replicas[0])

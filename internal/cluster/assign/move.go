@@ -26,6 +26,16 @@ func callOff(s *cluster.Shard) {
 	s.Rebuilding = false
 }
 
+// canWait reports whether a shard lacks only one replica, which is down and may yet return. So a rescue ends once the shard is up again.
+func canWait(m *cluster.Map, s *cluster.Shard, r Reports) bool {
+	missing := slices.DeleteFunc(slices.Clone(settled(s)), func(n cluster.ID) bool { return serves(m, s, n) })
+	if len(missing) != 1 || len(settled(s)) < MaxCopies || !r.Steady {
+		return false
+	}
+	n := missing[0]
+	return !m.Live(n) && !r.Lost[n] && !m.Members[n].WrittenOff && !slices.Contains(m.Leaving, n)
+}
+
 // finishStep lets the joining replica take its place once it is ready, and calls off a move to a node that has gone or is stuck.
 // It also calls off a rebuild whose lost node is back in sync, which would only be refilled for balance afterwards.
 func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
@@ -36,7 +46,8 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 		return !slices.Contains(have, n) && (!member || r.Away[n] || (r.Stuck[n] && !s.View.Has(n)) || slices.Contains(m.Leaving, n))
 	}
 	wanting := func(n cluster.ID) bool { return !serves(m, s, n) || slices.Contains(m.Leaving, n) }
-	if slices.ContainsFunc(s.Target, gone) || (s.Rebuilding && len(have) == len(s.Target) && !slices.ContainsFunc(have, wanting)) {
+	isNeedless := s.Rebuilding && len(have) == len(s.Target) && (!slices.ContainsFunc(have, wanting) || canWait(m, s, r))
+	if slices.ContainsFunc(s.Target, gone) || isNeedless {
 		callOff(s)
 		return
 	}

@@ -8,7 +8,10 @@ import (
 
 // rescue starts a second copy of each shard that has only one left, and so is down. A rescue waits neither for the throttle nor
 // for the missing node to be lost, and may use room that other moves may not. The third copy is an ordinary repair.
-func (f *fleet) rescue(steady bool) {
+//
+// A shard that was short of a copy already does wait for a node that has only just gone. While a zone is down the others are
+// overloaded, and one late heartbeat would have all of a node's shards copied.
+func (f *fleet) rescue(r Reports) {
 	// With most nodes down, more likely the leader is cut off, or the cluster is starting.
 	mostDown := 2*f.m.CountLive(cluster.Node) < len(f.nodes)
 	// hopeless ranks the nodes that are not live by how unlikely they are to return. One with 0 is not replaced.
@@ -20,16 +23,18 @@ func (f *fleet) rescue(steady bool) {
 			return 0
 		case n.away:
 			return 2
-		case steady:
+		case r.Steady:
 			return 1
 		}
 		return 0
 	}
+	isJustDown := func(n *node) bool { return n.staying && r.JustDown[n.id] }
 	for s, nodes := range f.placed {
 		var missing *node
 		live, worst := 0, 0
+		wasShort := slices.ContainsFunc(nodes, func(n *node) bool { return !n.live && !isJustDown(n) })
 		for _, n := range nodes {
-			if n.live {
+			if n.live || (wasShort && isJustDown(n)) {
 				live++
 			} else if hopeless(n) > worst {
 				missing = n

@@ -12,12 +12,14 @@ import (
 )
 
 // This file turns heartbeats into the map's list of members, and into the reports by which package assign places shards. A silent
-// node passes three stages. After DownAfter it is marked down. After awayAfter it is away, and another replica warms its
+// node passes three stages. After DownAfter it is marked down. After awayAfter it is away, and others may take over its
 // summaries. After Config.RebuildAfter it is lost, and its replicas are rebuilt elsewhere. Silence counts only while a leader was
 // listening.
 
 const (
-	// awayAfter is how long a node is down before a third replica warms its summaries. A restart takes less.
+	// justDownFor is how long a node may be silent before the shards that are down without it are copied.
+	justDownFor = 8 * time.Second
+	// awayAfter is how long a node is down before others may take over its summaries. A restart takes less.
 	awayAfter = 20 * time.Second
 	// loadsKnownAfter is how long a term waits before it balances: every node's first report has its loads.
 	loadsKnownAfter = 3 * controlapi.BeatInterval
@@ -261,10 +263,12 @@ func Moves(m *cluster.Map) (n int) {
 
 func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 	r := assign.Reports{Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{}, Stuck: map[cluster.ID]bool{}, Warm: l.warmth()}
+	r.JustDown = map[cluster.ID]bool{}
 	for id, mb := range m.Members {
 		if mb.Role == cluster.Node && mb.State == cluster.Down {
 			absence := l.absence(now, mb)
 			r.Away[id] = absence > min(awayAfter, l.cfg.RebuildAfter)
+			r.JustDown[id] = absence < min(justDownFor, l.cfg.RebuildAfter)
 			if absence > l.cfg.RebuildAfter {
 				r.Lost[id] = true
 			}
