@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/write/keys"
 )
@@ -66,6 +67,8 @@ type Config struct {
 	Tenants tenant.Source
 	Quotas  Quotas // may be nil
 	Drops   Drops  // may be nil
+	// Backlog paces old samples. It may be nil.
+	Backlog *sched.Backlog
 	Source  Source
 	Pool    Caller
 	// Memory, 1 GiB by default, bounds the bytes that requests in progress hold, as does usefulMemory.
@@ -103,6 +106,7 @@ type Writer struct {
 	overdraft   *semaphore.Weighted // for requests that must grow and cannot step aside
 	window      window              // of series that are under way with their labels
 	aside       atomic.Int64        // bytes held by requests that have given back their shares
+	heldBack    atomic.Int64        // bytes held by requests that wait for Config.Backlog
 	uploadQueue uploadQueue
 	hungCalls   atomic.Int32 // of Scratch files
 	detours     detours

@@ -66,6 +66,8 @@ type Config struct {
 	NoteRead func(ms []*labels.Matcher, kept []string, keepsAll bool)
 	// NoteDashboard is told too, if a dashboard has asked. It may be nil.
 	NoteDashboard func(dashboard string, ms []*labels.Matcher)
+	// OnSmallRead is as in gather.Config.
+	OnSmallRead func(sched.Class, time.Duration)
 	// Skew is how far the nodes' clocks, with which the windows of summaries move, are ahead of Now. It may be nil.
 	Skew func() time.Duration
 	// InDoubt returns, in order, the shards whose answers get a warning that they may be stale. It may be nil.
@@ -144,6 +146,7 @@ func New(cfg Config) *Engine {
 		parser:  parser.NewParser(cfg.Syntax),
 		gatherer: gather.New(gather.Config{
 			Source: cfg.Source, Pool: cfg.Pool, Timeout: cfg.Timeout, HotReads: cfg.HotReads, Contain: contained, Registerer: cfg.Registerer,
+			OnSmallRead: cfg.OnSmallRead,
 		}),
 		splits:         cache.NewBriefLRU[*record, *query](cfg.Memory/64, splitIdle, func(r *record) tenant.Scope { return r.scope }),
 		records:        cache.NewLRU[splitKey, *record](cfg.Memory/16, func(k splitKey) tenant.Scope { return k.scope }),

@@ -50,6 +50,8 @@ type Config struct {
 	HotReads int           // 0 means DefaultHotReads
 	// LeastWhole is from how many values on the nodes are told of a leaf's use. 0 means DefaultLeastWhole.
 	LeastWhole int64
+	// OnSmallRead, if set, is told how long each small read took beyond its node's work.
+	OnSmallRead func(class sched.Class, waited time.Duration)
 	// Contain runs work that no query waits for alone, and returns its panic. By default it does so in silence.
 	Contain    func(work func()) error
 	Registerer prometheus.Registerer

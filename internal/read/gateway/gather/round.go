@@ -328,6 +328,9 @@ func (r *readRound) take(c *call, it item, a answer) error {
 	if c.small {
 		r.slowestSmall = max(r.slowestSmall, took)
 		r.mostWork = max(r.mostWork, a.took-a.waited)
+		if r.g.cfg.OnSmallRead != nil && it.job == c.items[0].job {
+			r.g.cfg.OnSmallRead(r.class, max(took-(a.took-a.waited), 0))
+		}
 		if !c.overdue && it.job == c.items[0].job {
 			r.g.late.typical.add(took)
 			r.g.late.note(took > r.lateLimit())
