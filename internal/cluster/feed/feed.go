@@ -98,6 +98,10 @@ func (s *State) WithMaps(encoded [][]byte) (*State, error) {
 	var fresh []cluster.MapDelta
 	history := slices.Clip(s.deltas)
 	for _, raw := range encoded {
+		// A member that has lost the leader asks many nodes at once, and each sends the same deltas.
+		if slices.ContainsFunc(s.deltas, func(d delta) bool { return bytes.Equal(d.raw, raw) }) {
+			continue
+		}
 		d, err := decodeMap(raw)
 		if err != nil {
 			return nil, err

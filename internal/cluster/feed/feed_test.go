@@ -78,6 +78,19 @@ func TestMapsWithAnotherPastAreMergedNotMixed(t *testing.T) {
 	}
 }
 
+func TestDeltasThatAreKnownAreNotDecodedAgain(t *testing.T) {
+	states, _ := history(t, 1, 30)
+	known := states[30].Since(states[10].Stamp()).Maps
+	allocations := testing.AllocsPerRun(1, func() {
+		if got, err := states[30].WithMaps(known); got != states[30] || err != nil {
+			t.Errorf("known deltas changed the state: %v", err)
+		}
+	})
+	if allocations > 0 {
+		t.Errorf("%d known deltas took %v allocations", len(known), allocations)
+	}
+}
+
 func FuzzApply(f *testing.F) {
 	states, _ := history(f, 3, 8)
 	f.Add(states[8].Whole().Encode())
