@@ -25,6 +25,10 @@ const restTimes, shortestRest, longestRest = 3, time.Millisecond, 10 * time.Mill
 // until nothing queued by class and writes waited behind them all. A worker that is stuck keeps no other from its core.
 const overrun, stuck = 10 * time.Millisecond, 250 * time.Millisecond
 
+// pressedUpkeepWeight is upkeep's while rules or established queries have a backlog. Those read summaries, and cost more the later
+// upkeep is. Once it is 45 s late they take the exact path, and the backlog would never clear.
+const pressedUpkeepWeight = 64
+
 // Cores gives turns to Workers, to as many at a time as there are cores. It is safe for concurrent use.
 type Cores struct {
 	count func() int
@@ -217,6 +221,9 @@ func (c *Cores) chargeLocked(w *Worker, worked time.Duration) {
 				weight += traits[other].weight / 2
 			}
 		}
+	}
+	if class == Upkeep && max(c.pressureLocked(Established).Backlog, c.pressureLocked(Rule).Backlog) > Calm {
+		weight = pressedUpkeepWeight
 	}
 	q.share = q.share + worked/weight
 	q.served = q.served + worked/time.Duration(max(q.jobs, 1))
