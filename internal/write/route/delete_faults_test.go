@@ -74,7 +74,7 @@ type justDeleted struct{ *routetest.Cluster }
 func (c justDeleted) Start(node string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
 	const fence = 7
 	var frame batch.Frame
-	if frame.Decode(req) != nil || frame[0].Fence == fence {
+	if _, err := frame.DecodeKeyed(req); err != nil || frame[0].Fence == fence {
 		return c.Cluster.Start(node, m, req, offered, done)
 	}
 	barred := batch.Outcome{Status: batch.Committed, Barred: true, Result: batch.Result{Fenced: true, Fence: fence}}
@@ -84,8 +84,7 @@ func (c justDeleted) Start(node string, m rpc.Method, req []byte, offered func(r
 
 func TestAWritePassesADeletionOnlyWhileItsSenderWaits(t *testing.T) {
 	for _, hangsUp := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			c := routetest.New(3)
+		onBothPaths(t, func(t *testing.T, c *routetest.Cluster) {
 			w := route.New(route.Config{Source: c, Pool: justDeleted{c}})
 			defer w.Close()
 			ctx, hangUp := context.WithCancel(t.Context())

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
-	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
@@ -38,8 +37,8 @@ type mover struct {
 }
 
 func simulateMoves(t *testing.T, f func(*testing.T, *mover, *route.Writer)) {
-	bubble.Test(t, func(t *testing.T) {
-		c := &mover{Cluster: routetest.New(3), t: t, refs: map[batch.Ref]labels.Labels{}, stored: map[routetest.Sample]bool{}}
+	onBothPaths(t, func(t *testing.T, model *routetest.Cluster) {
+		c := &mover{Cluster: model, t: t, refs: map[batch.Ref]labels.Labels{}, stored: map[routetest.Sample]bool{}}
 		c.Apply = c.apply
 		w := route.New(route.Config{Source: c, Pool: c})
 		defer w.Close()

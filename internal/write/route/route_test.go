@@ -54,6 +54,7 @@ func write(w *route.Writer, t int64, series ids) error {
 
 func fill(w *route.Writer, req *route.Request, t int64, series ids) error {
 	defer req.Release()
+	req.Keyer() // If the cluster has keys, the series' labels give them.
 	for i, id := range series {
 		req.Series(w.Hasher().Sum(fmt.Append(nil, id)), uint32(i))
 		req.Float(t, float64(id))
@@ -74,11 +75,25 @@ func requireStored(t *testing.T, got map[routetest.Sample]string, at int64, seri
 	}
 }
 
-// simulate runs f on a simulated clock, on which durations are exact.
+// onBothPaths gives f a cluster whose gateways remember series, as for OTLP, and one whose primaries resolve keys.
+func onBothPaths(t *testing.T, f func(*testing.T, *routetest.Cluster)) {
+	t.Run("table", func(t *testing.T) { bubble.Test(t, func(t *testing.T) { f(t, routetest.New(3)) }) })
+	t.Run("keys", func(t *testing.T) { bubble.Test(t, func(t *testing.T) { f(t, routetest.New(3).UseKeys()) }) })
+}
+
+// simulate runs f on both paths and a simulated clock, on which durations are exact.
 func simulate(t *testing.T, f func(*testing.T, *routetest.Cluster, *route.Writer)) {
+	onBothPaths(t, func(t *testing.T, c *routetest.Cluster) {
+		t.Cleanup(c.Wait) // after the writer has closed: the clock stops at the end, so a call that still sleeps would never wake
+		f(t, c, c.Writer(t, route.Config{}))
+	})
+}
+
+// simulateTable is simulate for a test that counts on the first frame of a new series having its labels.
+func simulateTable(t *testing.T, f func(*testing.T, *routetest.Cluster, *route.Writer)) {
 	bubble.Test(t, func(t *testing.T) {
 		c := routetest.New(3)
-		t.Cleanup(c.Wait) // after the writer has closed: the clock stops at the end, so a call that still sleeps would never wake
+		t.Cleanup(c.Wait)
 		f(t, c, c.Writer(t, route.Config{}))
 	})
 }
@@ -104,7 +119,7 @@ func latency(context.Context, string) error {
 }
 
 func TestLabelsTravelOnlyWhenTheShardOrTheGatewayHasForgotten(t *testing.T) {
-	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+	simulateTable(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
 		series := span(0, 500)
 		for at, step := range []struct {
 			before  func()

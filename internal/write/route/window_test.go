@@ -22,7 +22,7 @@ import (
 const burstSeries = 7500
 
 func TestNewSeriesWaitAtTheGatewayWhileTheNodesAreBusyWithOthers(t *testing.T) {
-	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+	simulateTable(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
 		c.Discard = true
 		busyUntil := time.Now().Add(11 * time.Second)
 		c.Before = func(context.Context, string) error {
@@ -141,7 +141,7 @@ func testRetriesForAStuckShard(t *testing.T, takesProbes bool) {
 }
 
 func TestSilentShardsGetABoundedNumberOfNewSeries(t *testing.T) {
-	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+	simulateTable(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
 		c.Discard = true
 		busyUntil := time.Now().Add(19 * time.Second)
 		c.Before = func(context.Context, string) error {

@@ -246,6 +246,7 @@ func (c *Cluster) call(ctx context.Context, before func(context.Context, string)
 		}
 		if sentKeys != nil {
 			reply[i].Recall = c.recalls[e.Shard]
+			reply[i].Position.Index = uint64(c.counts.Frames) // Without one, an entry with rejects passes for one that was not logged.
 		}
 	}
 	if len(reply) > 0 {
