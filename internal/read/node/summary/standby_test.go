@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // outranked gives every shard another warm replica, which gateways prefer for a leaf.
@@ -120,4 +121,30 @@ func TestAStoppingNodeWaitsForNoSummaryThatNobodyReads(t *testing.T) {
 	}
 	require.NotEmpty(t, restarted.Relieve(stopping.Lacks(map[plan.ID]bool{id: true})))
 	require.Empty(t, restarted.Relieve(stopping.Lacks(nil)))
+}
+
+func TestAReturningReplicaWarmsAsRepairOnceItIsInSync(t *testing.T) {
+	w, l := newWorld(t, 1, Config{}), sumOf(true)
+	w.fleet(eagerSeries, 2*minute)
+	w.outranked(l, cluster.Up)
+	id := w.add(l, plan.Window{Step: step, Span: 20 * minute})
+	edit := func(change func(*cluster.Shard)) {
+		m := w.Map().Clone()
+		change(&m.Shards[0])
+		w.cluster.Store(m)
+		w.settle()
+	}
+	both := w.Map().Shards[0].Warm
+	edit(func(s *cluster.Shard) { s.Warm = both[1:] })
+	edit(func(s *cluster.Shard) { s.Warm, s.Cold, s.View.InSync = both, both[:1], both[1:] })
+	require.Empty(t, w.Warm(), "it is catching up")
+	require.Empty(t, w.parts())
+
+	edit(func(s *cluster.Shard) { s.View.InSync = both })
+	w.served(id, l, w.last(20*minute, step))
+	warmUp := job{feed: w.parts()[0].feed}
+	require.Equal(t, sched.Repair, warmUp.class())
+
+	edit(func(s *cluster.Shard) { s.View.InSync = both[:1] })
+	require.Equal(t, sched.WarmUp, warmUp.class(), "queries wait for it once the other has gone")
 }
