@@ -31,12 +31,13 @@ func (s *surroundings) readiness() *readiness {
 		self: "g", started: time.Now(),
 		recall: func(context.Context) { s.recalls++ },
 		currentMap: func() *cluster.Map {
-			m := m.Clone()
-			if s.coldAt != "" {
-				m.Members["n"] = cluster.Member{Address: s.coldAt + ":2", State: cluster.Up}
-				m.Shards[0].Warm, m.Shards[0].Cold = []cluster.ID{"n"}, []cluster.ID{"n"}
+			if s.coldAt == "" {
+				return m
 			}
-			return m
+			with := m.Clone()
+			with.Members["n"] = cluster.Member{Address: s.coldAt + ":2", State: cluster.Up}
+			with.Shards[0].Warm, with.Shards[0].Cold = []cluster.ID{"n"}, []cluster.ID{"n"}
+			return with
 		},
 		writable: func(context.Context) error { return s.writeErr },
 		unreadable: func(context.Context) ([]cluster.ShardID, error) {
