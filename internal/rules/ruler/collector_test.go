@@ -153,7 +153,8 @@ func TestACollectorsGatewayThatIsKilledCostsNoPage(t *testing.T) {
 	for _, kills := range []int{1, 2} {
 		t.Run(fmt.Sprint(kills, " kills"), func(t *testing.T) {
 			t.Parallel()
-			forSeeds(t, []uint64{2, 1, 3, 4}, func(t *testing.T, r *rand.Rand) {
+			// With seeds 24 and 20, a replay that sees 15 s of the recorded series twice pages falsely.
+			forSeeds(t, []uint64{2, 1, 3, 4, 24, 20}, func(t *testing.T, r *rand.Rand) {
 				c, from := collectThroughKills(t, r, gaugeRules, kills)
 				for _, name := range []string{"Direct", "Foreign"} {
 					rule, _ := c.gateways["a"].rule(name)
