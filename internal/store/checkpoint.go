@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -195,9 +196,13 @@ func (sh *Shard) release(c *capture, f *shardfile.File) {
 		}
 	}
 	sh.limboIndexes.drop()
+	sh.limboEarliest = math.MaxInt64
 	for metric, peers := range sh.limbo {
 		if len(peers) == 0 {
 			delete(sh.limbo, metric)
+		}
+		for _, r := range peers {
+			sh.limboEarliest = min(sh.limboEarliest, r.oldest)
 		}
 	}
 }

@@ -17,10 +17,8 @@ func (sh *Shard) earliestLocked() int64 {
 	if len(sh.live.series) > 0 {
 		earliest = min(earliest, sh.live.earliest)
 	}
-	for _, retirees := range sh.limbo {
-		for _, r := range retirees {
-			earliest = min(earliest, r.oldest)
-		}
+	if len(sh.limbo) > 0 {
+		earliest = min(earliest, sh.limboEarliest)
 	}
 	return earliest
 }

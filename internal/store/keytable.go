@@ -9,13 +9,16 @@ import (
 
 // keyTable finds a live series' slot by its key, by open addressing. A cell holds the slot plus 1, and in the bits that slots
 // do not need a tag from the key. So a search visits no series but the one that it finds, even in a table that is nearly full.
+// The cell of a series that has retired stays until the table is rebuilt.
 type keyTable struct {
 	cells    []uint32
 	slotMask uint32
+	used     int // cells
 }
 
-// A table is rebuilt when fullPercent of its cells are taken. It is then grownPercent full, and after a sweep tidyPercent.
-const fullPercent, grownPercent, tidyPercent = 85, 60, 75
+// A table is rebuilt when fullPercent of its cells are used, or live series have under emptyPercent. It is then tidyPercent full,
+// or grownPercent if none has retired.
+const fullPercent, emptyPercent, grownPercent, tidyPercent = 85, 50, 60, 70
 
 // home returns the first cell to try for the low half of a key, and its tag.
 func (t *keyTable) home(low uint64) (cell int, tag uint32) {
@@ -38,6 +41,7 @@ func (t *keyTable) put(low uint64, slot uint32) {
 		i = t.next(i)
 	}
 	t.cells[i] = tag | (slot + 1)
+	t.used++
 }
 
 func (l *liveSet) find(k segment.Key) (slot uint32, ok bool) {
@@ -47,8 +51,7 @@ func (l *liveSet) find(k segment.Key) (slot uint32, ok bool) {
 	}
 	for i, tag := t.home(k.Lo); t.cells[i] != 0; i = t.next(i) {
 		cell := t.cells[i]
-		// While series retire, the table still has their slots.
-		if slot := cell&t.slotMask - 1; cell&^t.slotMask == tag && l.places[slot] != 0 && l.keyAt(slot) == k {
+		if slot := cell&t.slotMask - 1; cell&^t.slotMask == tag && l.has(slot) && l.keyAt(slot) == k {
 			return slot, true
 		}
 	}
@@ -71,11 +74,15 @@ func (l *liveSet) warmKeys(keys []segment.Key) {
 
 // index adds to the table a series that has just been given its slot.
 func (l *liveSet) index(slot uint32, k segment.Key) {
-	if 100*len(l.series) > fullPercent*len(l.byKey.cells) || slot >= l.byKey.slotMask {
+	t := &l.byKey
+	switch {
+	case 100*(t.used+1) <= fullPercent*len(t.cells) && slot < t.slotMask:
+		t.put(k.Lo, slot)
+	case t.used < len(l.series):
 		l.rehash(grownPercent)
-		return
+	default:
+		l.rehash(tidyPercent)
 	}
-	l.byKey.put(k.Lo, slot)
 }
 
 // rehash builds the table afresh, about so many percent full.
@@ -88,6 +95,7 @@ func (l *liveSet) rehash(percent int) {
 	} else {
 		t.cells = make([]uint32, size)
 	}
+	t.used = 0
 	t.slotMask = uint32(uint64(1)<<min(bits.Len(uint(2*len(l.places))), 32) - 1)
 	for slot, place := range l.places {
 		if place != 0 {

@@ -148,7 +148,7 @@ func (l *liveSet) read(in *wire.Reader, form labelForm) (loaded map[uint32]int64
 	added := r.readPool()
 	l.places = make([]uint32, r.Count())
 	capacity := min(len(l.places), added)
-	capacity += capacity / 24 // as trim leaves it
+	capacity += capacity / 16 // as trim leaves it
 	l.series = make([]series, 0, capacity)
 	l.identities = make([]identity, 0, capacity)
 	l.tallies = make([]tally, 0, capacity)

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -37,8 +38,11 @@ type liveView struct {
 // departures has the series that one sweep retired, for the selections that listed them before. The shard keeps only the
 // newest, which is still empty, so the others last as long as such a selection does.
 type departures struct {
-	byPlace map[head.Place]departure
-	next    *departures
+	all  []departure
+	next *departures
+
+	indexing sync.Once // Few sweeps come in the midst of a selection.
+	byPlace  map[head.Place]departure
 }
 
 type departure struct {
@@ -46,9 +50,17 @@ type departure struct {
 	slot uint32
 }
 
+func (d *departures) index() {
+	d.byPlace = make(map[head.Place]departure, len(d.all))
+	for _, gone := range d.all {
+		d.byPlace[gone.buffer.Place()] = gone
+	}
+}
+
 // find returns the first series to leave a place, of which there must be one.
 func (d *departures) find(p head.Place) departure {
 	for ; ; d = d.next {
+		d.indexing.Do(d.index)
 		if gone, ok := d.byPlace[p]; ok {
 			return gone
 		}

@@ -221,6 +221,7 @@ func (l *liveSet) found(c cohort) uint32 {
 		return uint32(len(l.cohorts) - 1)
 	}
 	i := l.freeCohort - 1
+	l.freeCohorts--
 	l.freeCohort = l.cohorts[i].base
 	l.cohorts[i] = c
 	return i
@@ -233,6 +234,7 @@ func (l *liveSet) discharge(i uint32) {
 	if c.members() == 0 {
 		c.base = l.freeCohort
 		l.freeCohort = i + 1
+		l.freeCohorts++
 	}
 }
 

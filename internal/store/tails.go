@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/lane"
@@ -47,6 +48,9 @@ type tailDemand struct {
 
 // takeTailDemand is a part of a capture, and starts the count again.
 func (sh *Shard) takeTailDemand() (d tailDemand) {
+	if !slices.ContainsFunc(sh.live.metrics, func(m *metric) bool { return m.windowed.Load() > 0 }) {
+		return d
+	}
 	for slot, s := range sh.live.all {
 		m, p := sh.metricOf(slot), s.buffer.Place()
 		windowed := m.windowed.Load()

@@ -47,6 +47,7 @@ type strips struct {
 	open      map[uint32]uint32 // by source: its newest strip, if that may take more series
 	taken     int               // no strip from 1 to this one is free
 	serial    uint32
+	freed     int // strips, since scattered and open were last rebuilt
 }
 
 // Open returns a series' slot in the strip that a new series of some origin might join. sameScrape says that the strip's first
@@ -179,7 +180,7 @@ func (ss *strips) dead() (numbers []uint32) {
 	return numbers
 }
 
-// free lets new strips have the numbers of dead ones, and gives up the memory that those took.
+// free lets new strips have the numbers of dead ones, and in time gives up the memory that those took.
 func (ss *strips) free(dead []uint32) {
 	if len(dead) == 0 {
 		return
@@ -187,6 +188,12 @@ func (ss *strips) free(dead []uint32) {
 	for _, number := range dead {
 		ss.all[number] = strip{}
 	}
+	ss.taken = 0
+	ss.freed += len(dead)
+	if 8*ss.freed < len(ss.all) { // The rest takes a pass over all strips, for which writes wait.
+		return
+	}
+	ss.freed = 0
 	var scattered [][lane.Count]uint32
 	open := make(map[uint32]uint32, len(ss.open)) // A map never shrinks.
 	end := 0
@@ -207,5 +214,4 @@ func (ss *strips) free(dead []uint32) {
 	ss.all = slices.Clone(ss.all[:end])
 	ss.scattered = slices.Clone(scattered)
 	ss.open = open
-	ss.taken = 0
 }

@@ -117,23 +117,11 @@ func (c *Copier) copyPair(at, position int) int {
 	}
 	to, known := c.pairs.cell(at)
 	if !known {
-		*to = c.addPair(pair(c.from.pairs.from(at)))
+		*to = c.to.addPair(pair(c.from.pairs.from(at)))
 	}
 	recent.from = at + 1
 	recent.to = *to
 	return *to
-}
-
-func (c *Copier) addPair(item []byte) int {
-	if c.pool == nil {
-		return c.to.addPair(item)
-	}
-	before := c.pool.brought
-	at := c.pool.addPair(item)
-	if size := c.pool.brought - before; size > 0 {
-		c.pool.dictionary.copied.Add(int64(size))
-	}
-	return at
 }
 
 // Stored is some labels as a checkpoint has them. It is like a Text, but has only its own pairs, in one piece.

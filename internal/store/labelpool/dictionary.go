@@ -20,7 +20,8 @@ type Dictionary struct {
 	free      []byte     // the unused end of the last chunk
 
 	// These are what isWasteful goes by.
-	size, copied  atomic.Int64 // bytes: all, and those that came from another Dictionary or from a checkpoint
+	size, settled atomic.Int64 // bytes: all, and those that were copied here or came to a node's first before any set was freed
+	replaces      bool         // an earlier one
 	joined, freed atomic.Int64 // sets of labels, as far as their pools have told
 }
 
@@ -59,8 +60,8 @@ func NewDictionary() *Dictionary {
 	return d
 }
 
-// intern returns the offset of a pair, and the bytes that it has taken if it is new.
-func (d *Dictionary) intern(item []byte) (at, size int) {
+// intern returns the offset of a pair, and the bytes that it has taken if it is new. isCopy says that its series is not new.
+func (d *Dictionary) intern(item []byte, isCopy bool) (at, size int) {
 	hash := xxh3.HashSeed(item, d.seed)
 	s := &d.stripes[hash%uint64(len(d.stripes))]
 	s.Lock()
@@ -77,6 +78,9 @@ func (d *Dictionary) intern(item []byte) (at, size int) {
 			s.pairs++
 			size = len(item) + slotBytes
 			d.size.Add(int64(size))
+			if isCopy || (!d.replaces && d.freed.Load() == 0) {
+				d.settled.Add(int64(size))
+			}
 			return at, size
 		}
 		at = int(*slot&(1<<offsetBits-1)) - 1
@@ -130,7 +134,7 @@ func (d *Dictionary) isWasteful() bool {
 	if freed == 0 || size < chunkBytes {
 		return false
 	}
-	return 3*freed > d.joined.Load() || 2*size > 3*d.copied.Load()+2*chunkBytes
+	return 3*freed > d.joined.Load() || 2*size > 3*d.settled.Load()+2*chunkBytes
 }
 
 // Dictionaries has the Dictionary that a node's pools should use. An earlier one is garbage once they have all been renewed.
@@ -144,8 +148,9 @@ type Dictionaries struct {
 func (ds *Dictionaries) Current() *Dictionary {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
-	if ds.current == nil || ds.current.isWasteful() {
+	if last := ds.current; last == nil || last.isWasteful() {
 		ds.current = NewDictionary()
+		ds.current.replaces = last != nil
 	}
 	return ds.current
 }

@@ -108,21 +108,23 @@ func (p *Pool) AddLike(encoded []byte, base uint32) (Ref, bool) {
 	return Ref{Base: base, Variant: p.addVariant(variant)}, true
 }
 
-// internAt is addPair for a pair that has some position in its set.
+// internAt is intern for a new series' pair that has some position in its set.
 func (p *Pool) internAt(item []byte, position int) int {
 	recent := &p.recent[position%usualLabels]
 	if *recent == 0 || !bytes.HasPrefix(p.pairs.from(*recent-1), item) {
-		*recent = 1 + p.addPair(item)
+		*recent = 1 + p.intern(item, false)
 	}
 	return *recent - 1
 }
 
-// addPair returns the offset of a pair, which it adds if the Dictionary lacks it.
-func (p *Pool) addPair(item []byte) int {
+func (p *Pool) addPair(item []byte) int { return p.intern(item, true) }
+
+// intern returns the offset of a pair, which it adds if the Dictionary lacks it.
+func (p *Pool) intern(item []byte, isCopy bool) int {
 	if p.dictionary == nil {
 		p.dictionary = NewDictionary()
 	}
-	at, size := p.dictionary.intern(item)
+	at, size := p.dictionary.intern(item, isCopy)
 	p.brought += size
 	if at>>chunkBits >= len(p.pairs) {
 		p.pairs = *p.dictionary.chunks.Load()

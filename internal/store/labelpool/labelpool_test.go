@@ -135,7 +135,6 @@ func TestADictionaryIsReplacedOnlyWhenMuchOfItIsUnused(t *testing.T) {
 		return replaced
 	}
 	require.False(t, keep(30_000), "growth leaves nothing unused")
-	require.True(t, keep(29_000), "the first does not know how much of it has been in use")
 	require.False(t, keep(25_000))
 	require.True(t, keep(15_000), "a third have gone")
 
