@@ -149,7 +149,7 @@ func (w *world) month(pods int, past, every int64) {
 		if t%(10*minute) < every {
 			sh.Sweep(never)
 		}
-		if (w.now()-t)%(2*hour) == hour {
+		if age := w.now() - t; age%(2*hour) == hour || (age < 12*hour && age%(10*minute) == 5*minute) { // A node checkpoints every ten minutes.
 			sh.Flush()
 			require.NoError(w, sh.Compact())
 		}
@@ -185,14 +185,22 @@ func TestTheRetentionFloorGivesASummaryOfInstantsNoNews(t *testing.T) {
 
 // BenchmarkMonth reads a shard with 4,000 live series and 60,000 retired ones, which have a sample a minute.
 func BenchmarkMonth(b *testing.B) {
+	const month = 30 * 24 * hour
 	w := newWorld(b, 1, Config{})
-	w.month(308, 31*24*hour, minute)
-	b.Logf("%+v", w.shards[0].Usage())
-	for _, series := range []string{"increase(_[30d])", "max_over_time(_[30d])", "increase(_[6h])"} {
-		l := overTime(series, 30*24*hour, leaf.Sum)
-		if series == "increase(_[6h])" {
-			l = overTime(series, 6*hour, leaf.Sum)
-		}
+	w.month(308, month+24*hour, minute)
+	w.benchmarkInstants(b, overTime("increase(_[30d])", month, leaf.Sum), overTime("max_over_time(_[30d])", month, leaf.Sum))
+}
+
+// BenchmarkHours is BenchmarkMonth for shorter windows, and a sample every 30 s.
+func BenchmarkHours(b *testing.B) {
+	w := newWorld(b, 1, Config{})
+	w.month(2000, 26*hour, 30*second)
+	w.benchmarkInstants(b, overTime("increase(_[1h])", hour, leaf.Sum), overTime("increase(_[6h])", 6*hour, leaf.Sum), overTime("increase(_[1d])", 24*hour, leaf.Sum))
+}
+
+func (w *world) benchmarkInstants(b *testing.B, leaves ...*leaf.Leaf) {
+	for _, l := range leaves {
+		series := l.Series
 		l = filtered(l, []string{"team"})
 		at := leaf.Instant(w.now() + second)
 		b.Run(series+"/exact", func(b *testing.B) {
