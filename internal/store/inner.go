@@ -26,11 +26,11 @@ type Inner struct {
 type innerRows struct {
 	files innerFiles
 	cut   int64
-	// Strips that had nothing up to the cut may still have samples before emptyFrom.
-	emptyFrom int64
+	// What the entries say of the samples up to the cut holds for ranges that start here or later.
+	knownFrom int64
 	places    map[innerKey]uint32 // in data
-	// data has for each strip: a byte that is 1 if it had samples up to the cut, the mask of the lanes that have no totals,
-	// and a row for the rest.
+	// data has an entry for each strip: a byte that says what it has up to the cut, the mask of the lanes that have no totals, the
+	// length of its edge (two bytes), that edge, and a row for the other lanes.
 	data []byte
 }
 
@@ -45,8 +45,16 @@ type innerKey struct{ strip, lanes uint64 }
 
 const (
 	// The cut lies this share of the window after its start, or mostSlack if that is less.
-	slackShare, mostSlack = 16, 30 * 60_000
-	innerHeaderSize       = 3
+	// A checkpoint changes the files every ten minutes, so more would seldom be used.
+	slackShare, mostSlack = 16, 11 * 60_000
+	innerHeaderSize       = 5
+)
+
+// What a strip has up to the cut.
+const (
+	nothingBefore = iota
+	edgeBefore
+	filedBefore
 )
 
 // Bytes estimates the memory of x, which may be nil.
@@ -79,7 +87,7 @@ func (x *Inner) rowsFor(files []*shardfile.File, in Range) *innerRows {
 	if !suit(x.current) {
 		x.current = &innerRows{
 			files: innerFiles{weak.Make(&files[0]), len(files)}, cut: in.MinT + min((in.MaxT-in.MinT)/slackShare, mostSlack),
-			emptyFrom: math.MinInt64, places: map[innerKey]uint32{},
+			knownFrom: math.MinInt64, places: map[innerKey]uint32{},
 		}
 	}
 	return x.current
@@ -98,7 +106,9 @@ type innerRead struct {
 	ends  []int
 	data  []byte
 
-	totals *segment.Totals // scratch
+	// Scratch.
+	totals *segment.Totals
+	edge   segment.Edge
 }
 
 // begin looks up the strips of a view, and tells the view which files those that it finds still need.
@@ -131,7 +141,7 @@ func (ir *innerRead) begin(x *Inner, r *StripReader, strips []Strip) {
 		}
 		ir.found[i] = ir.rows.data[place:]
 		r.views[i].filedUntil = ir.rows.cut
-		if ir.found[i][0] == 0 && ir.from >= ir.rows.emptyFrom {
+		if ir.found[i][0] != filedBefore && ir.from >= ir.rows.knownFrom { // It needs no file.
 			r.views[i].filedUntil = math.MinInt64
 		}
 	}
@@ -168,7 +178,7 @@ func (ir *innerRead) end() {
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	rows.emptyFrom = max(rows.emptyFrom, ir.from)
+	rows.knownFrom = max(rows.knownFrom, ir.from)
 	start := 0
 	for k, key := range ir.added {
 		if _, known := rows.places[key]; !known && len(rows.data) < math.MaxInt32 {
@@ -182,12 +192,19 @@ func (ir *innerRead) end() {
 // addFilesWithInner is addFiles for the whole range. It reads the files after the cut only if the Inner lacks the strip.
 func (r *TotalsReader) addFilesWithInner(i int) error {
 	ir, v := &r.inner, &r.strips.views[i]
+	entry := ir.found[i]
+	if entry == nil && r.KeepsEdge && r.EndsOnly {
+		ir.edge.Reset()
+		r.totals.Edge = &ir.edge
+		defer func() { r.totals.Edge = nil }()
+	}
 	if v.filedUntil >= ir.from {
 		if err := r.addFiles(&r.totals, i, segment.Range{MinT: ir.from, MaxT: ir.rows.cut}); err != nil {
 			return err
 		}
+	} else if entry[0] == edgeBefore {
+		r.totals.AddEdge(entry[innerHeaderSize:], v.filed, ir.from)
 	}
-	entry := ir.found[i]
 	if entry == nil {
 		var err error
 		if entry, err = r.makeInner(i); err != nil {
@@ -197,7 +214,8 @@ func (r *TotalsReader) addFilesWithInner(i int) error {
 	failed := lane.Mask(binary.LittleEndian.Uint16(entry[1:]))
 	r.totals.Failed |= failed
 	lanes := segment.OwnLanes(v.filed &^ failed)
-	_, err := r.totals.AddRow(entry[innerHeaderSize:], segment.AllTimes(), &lanes)
+	row := entry[innerHeaderSize+int(binary.LittleEndian.Uint16(entry[3:])):]
+	_, err := r.totals.AddRow(row, segment.AllTimes(), &lanes)
 	return err
 }
 
@@ -214,15 +232,25 @@ func (r *TotalsReader) makeInner(i int) ([]byte, error) {
 	if err := r.addFiles(t, i, segment.Range{MinT: ir.rows.cut + 1, MaxT: sr.in.MaxT}); err != nil {
 		return nil, err
 	}
-	var begun byte
+	start := len(ir.data)
+	ir.data = append(ir.data, make([]byte, innerHeaderSize)...)
+	var before byte = nothingBefore
 	for l := range lanes.All() {
 		if r.totals.Lanes[l].Count > 0 || r.totals.Failed.Has(l) {
-			begun = 1
+			before = filedBefore
+		}
+	}
+	if r.totals.Edge != nil {
+		var kept bool
+		if ir.data, kept = r.totals.AppendEdge(ir.data, lanes); kept {
+			before = edgeBefore
 		}
 	}
 	failed := lanes & (t.Failed | t.Unlisted | ^sr.Mask)
-	start := len(ir.data)
-	ir.data = binary.LittleEndian.AppendUint16(append(ir.data, begun), uint16(failed))
+	header := ir.data[start:]
+	header[0] = before
+	binary.LittleEndian.PutUint16(header[1:], uint16(failed))
+	binary.LittleEndian.PutUint16(header[3:], uint16(len(header)-innerHeaderSize))
 	ir.data = t.AppendRow(ir.data, lanes&^failed)
 	ir.added = append(ir.added, ir.keys[i])
 	ir.ends = append(ir.ends, len(ir.data))

@@ -19,6 +19,8 @@ type TotalsReader struct {
 	EndsOnly bool
 	// Inner, unless it is nil, remembers the middle of the range for the next read. Its readers must all want the same.
 	Inner *Inner
+	// KeepsEdge makes the Inner remember the samples before its cut too. That takes about 50 bytes a series, and nearly halves a read.
+	KeepsEdge bool
 
 	strips StripReader
 	totals segment.Totals

@@ -13,8 +13,9 @@ import (
 // Totals adds up the floats of a strip's lanes, piece by piece in the order of their times. It is block.Stats for 16 series.
 type Totals struct {
 	Want      block.Want
-	EndsOnly  bool // Min, Max and Sum are not wanted
-	MostDrops int  // that are listed of one lane; at least sumDropsFrom
+	EndsOnly  bool  // Min, Max and Sum are not wanted
+	MostDrops int   // that are listed of one lane; at least sumDropsFrom
+	Edge      *Edge // unless it is nil, gets the rows of the tiles that are added
 
 	Lanes [lane.Count]block.Stats
 	// Failed is the lanes that have a histogram, a value that is not finite, or samples out of order. Their Lanes are void.
@@ -240,6 +241,11 @@ func (c *cutTile) add(in Range, lanes *Lanes) error {
 			return err
 		}
 		c.from, c.to = in.within(c.times)
+	}
+	if c.Edge != nil {
+		if err := c.keep(c.Edge, lanes); err != nil {
+			return err
+		}
 	}
 	var undecided lane.Mask // of the reader's lanes
 	for rest := lanes.Mask &^ c.Failed; rest != 0 && c.from < c.to; rest &= rest - 1 {

@@ -25,10 +25,11 @@ const minSpared = 10 * 60_000
 const shortLife = 12 * 3600_000
 
 // readsTogether reports whether a store.StripReader is the quickest way to the samples that g needs of a series with a long life.
-func (p *Program) readsTogether(g leaf.Grid) bool {
-	if p.usesTotals(g) {
+func (r *Runner) readsTogether(g leaf.Grid) bool {
+	if r.usesTotals(g) {
 		return true
 	}
+	p := r.program
 	reach, gap := int64(maxReadReach), int64(loadCost)
 	if p.window.needs != needsAll {
 		reach, gap = maxEndsReach, 8*loadCost
@@ -58,7 +59,7 @@ func (r *Runner) EvalSeries(sh *store.Shard, series []store.Series, g leaf.Grid,
 		return b.subquery()
 	case p.inner != nil || p.window.kernel == nil || !fitsRows(g):
 		return b.eachAlone(0, len(series))
-	case p.readsTogether(g):
+	case r.readsTogether(g):
 		return b.together(0, len(series))
 	}
 	short := func(i int) bool {

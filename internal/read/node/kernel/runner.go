@@ -25,6 +25,8 @@ type Runner struct {
 	Floor int64
 	// Inner, unless it is nil, keeps the middle of long windows for the next runner. It must be of one program and one shard.
 	Inner *store.Inner
+	// KeepsEdge is as in store.TotalsReader.
+	KeepsEdge bool
 
 	program  *Program
 	inner    *Runner // of a subquery, once it has been needed
@@ -87,6 +89,7 @@ func (r *Runner) Release() {
 	r.Trim = false
 	r.Floor = 0
 	r.Inner = nil
+	r.KeepsEdge = false
 	r.frame.ctx = nil
 	r.frame.err = nil
 	if r.capacity.charged > store.SliceBytes { // Its lists still point at histograms that nobody is charged for.

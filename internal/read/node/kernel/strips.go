@@ -25,7 +25,7 @@ func (p *Program) InRows() bool {
 // are valid during the visit. It sets unsettled[i] to the lanes that it leaves to EvalEach, such as those with histograms or late samples.
 func (r *Runner) EvalStrips(sh *store.Shard, strips []store.Strip, g leaf.Grid, unsettled []lane.Mask, visit func(i int, rows *partial.Rows)) error {
 	p := r.program
-	if !p.InRows() || !p.readsTogether(g) || !fitsRows(g) {
+	if !p.InRows() || !r.readsTogether(g) || !fitsRows(g) {
 		for i := range strips {
 			unsettled[i] = strips[i].Mask
 		}
@@ -45,7 +45,7 @@ type rowsVisit func(i int, g leaf.Grid, m lane.Mask, v []lane.Row) error
 
 // eachWindowRows visits every strip once.
 func (r *Runner) eachWindowRows(sh *store.Shard, strips []store.Strip, g leaf.Grid, visit rowsVisit) error {
-	if r.program.usesTotals(g) {
+	if r.usesTotals(g) {
 		return r.eachFromTotals(sh, strips, g, visit)
 	}
 	kernel, ok := r.program.window.ofRows.(endsKernel)

@@ -19,12 +19,14 @@ const (
 // HasTotals reports whether p may use Runner.Inner.
 func (p *Program) HasTotals() bool { return p.window.fromStats != nil && p.reach > maxReadReach }
 
-// usesTotals reports whether each step of g is best settled from the totals of its window.
-func (p *Program) usesTotals(g leaf.Grid) bool {
+// usesTotals reports whether each step of g is best settled from the totals of its window. Up to maxEndsReach, a strip has so few
+// tiles that their headers cost no more, unless the edge is kept.
+func (r *Runner) usesTotals(g leaf.Grid) bool {
+	p := r.program
 	if !p.HasTotals() || g.N == 0 || g.N > maxTotalsSteps || !p.prefersStats(g) {
 		return false
 	}
-	return g.N <= maxEndsSteps || p.reach > maxEndsReach || p.window.needs == needsAll
+	return p.reach > maxEndsReach || p.window.needs == needsAll || (r.KeepsEdge && g.N == 1)
 }
 
 func (r *Runner) totalsReader() *store.TotalsReader {
@@ -41,6 +43,7 @@ func (r *Runner) totalsReader() *store.TotalsReader {
 func (r *Runner) eachFromTotals(sh *store.Shard, strips []store.Strip, g leaf.Grid, visit rowsVisit) error {
 	reader := r.totalsReader()
 	reader.Inner = r.Inner
+	reader.KeepsEdge = r.KeepsEdge
 	defer func() { reader.Inner = nil }() // The runner goes back to a pool.
 	r.out = resize(r.out, totalsStrips*g.N)
 	for first := 0; first < len(strips); first += totalsStrips {

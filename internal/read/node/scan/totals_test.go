@@ -85,6 +85,7 @@ func compareWithInner(t *testing.T, sh *store.Shard, l *leaf.Leaf, inner *store.
 	defer kept.Release()
 	defer alone.Release()
 	kept.Inner = inner
+	kept.KeepsEdge = at%4 != 0
 	require.NoError(t, kept.EvalEach(sh, series, leaf.Instant(at), func(i int, got *partial.Steps) {
 		want, err := alone.Eval(sh, series[i], got.Grid)
 		require.NoError(t, err)
@@ -120,7 +121,8 @@ func TestLongWindowsAgreeWithPrometheus(t *testing.T) {
 	seeds(t, uint64(suite.Size(4, 16)), func(t *testing.T, r *rand.Rand) {
 		sh, targets := storetest.New(t), longTargets(r)
 		bucket := oracle.Pick(r, nil, new(storetest.Bucket))
-		sliding := map[*leaf.Leaf]*store.Inner{longLeaf(r): {}, longLeaf(r): {}, longLeaf(r): {}}
+		counter := leafOf(leaf.Leaf{Series: "increase(_[W])", Reach: 5 * anHour})
+		sliding := map[*leaf.Leaf]*store.Inner{counter: {}, longLeaf(r): {}, longLeaf(r): {}}
 		firstFile := epoch + r.Int64N(2)*20*anHour // A long one has totals from the start.
 		for now := epoch; now < epoch+50*anHour; now += 10 * minute {
 			sh.Write(func(b *batch.Builder) {
@@ -136,9 +138,10 @@ func TestLongWindowsAgreeWithPrometheus(t *testing.T) {
 				continue
 			}
 			changeFiles(t, r, sh, bucket, now)
-			jitter := r.Int64N(3 * minute)
+			first, second := now-r.Int64N(10*minute), now-r.Int64N(5*minute)
 			for l, inner := range sliding {
-				compareWithInner(t, sh.Shard, l, inner, now-jitter)
+				compareWithInner(t, sh.Shard, l, inner, first)
+				compareWithInner(t, sh.Shard, l, inner, second)
 			}
 			if r.IntN(30) != 0 {
 				continue

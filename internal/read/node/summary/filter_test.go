@@ -33,8 +33,8 @@ func podSeries(service, pod int, code string) labels.Labels {
 		"pod", fmt.Sprintf("svc%d-%d", service, pod), "code", code)
 }
 
-func newPodFleet(t *testing.T, services int) *podFleet {
-	f := &podFleet{world: newWorld(t, 1, Config{}), services: services, first: make([]int, services)}
+func newPodFleet(tb testing.TB, services int) *podFleet {
+	f := &podFleet{world: newWorld(tb, 1, Config{}), services: services, first: make([]int, services)}
 	for range 3 {
 		f.scrape()
 	}
@@ -133,4 +133,27 @@ func TestTheIndexesOfAPartFollowItsSeries(t *testing.T) {
 		}
 	}
 	require.Less(t, mostGroups, 2*(4*f.services+60), "groups have expired, so the others were numbered anew")
+}
+
+// BenchmarkOneService reads service after service from one shared summary, in a fleet and in one ten times as large.
+func BenchmarkOneService(b *testing.B) {
+	rate := overTime("rate(_[5m])", 5*minute, leaf.Sum)
+	for _, services := range []int{2000, 20_000} {
+		f := newPodFleet(b, services)
+		for name, filter := range map[string]string{"job": `job="svc%[1]d",code=~"5.."`, "pod": `namespace="team%[2]d",pod=~"svc%[1]d-.*"`} {
+			id := f.add(filtered(rate, []string{"code", name, "namespace"}), plan.Window{})
+			f.settle()
+			var queries []*leaf.Leaf
+			for i := range 2000 {
+				service := i * 7919 % services
+				queries = append(queries, filtered(rate, nil, parseFilter(b, fmt.Sprintf(filter, service, service/2))...))
+			}
+			b.Run(fmt.Sprintf("by=%s/services=%d", name, services), func(b *testing.B) {
+				for i := 0; b.Loop(); i++ {
+					f.read(id, queries[i%len(queries)], leaf.Instant(f.now()))
+				}
+			})
+			f.remove(id)
+		}
+	}
 }

@@ -35,6 +35,7 @@ type openWork struct {
 	tasks    []task
 	retirees []int32
 	stored   bool // the steps up to the watermarks come from the panes
+	wide     bool // it is enough for a helper, or nearly
 	batch    int
 	next     atomic.Int64
 }
@@ -53,6 +54,7 @@ func (v *visit) evaluateLocked(stored bool) error {
 	work.tasks = v.openTasksLocked(stored)
 	work.retirees = v.openRetireesLocked(stored)
 	size := len(work.tasks) + len(work.retirees)
+	work.wide = size > v.helpers.each/4
 	if size <= v.helpers.each {
 		return v.take(work)
 	}
@@ -154,6 +156,7 @@ func (v *visit) openRetireesLocked(stored bool) []int32 {
 // take evaluates batches of some work until there are none left.
 func (v *visit) take(work *openWork) (err error) {
 	v.sc.floor = v.floor
+	v.sc.keepsEdge = work.wide && !work.stored
 	f := folder{part: v.part, sc: v.sc, sink: v, leaf: v.leaf}
 	taskBatches := (len(work.tasks) + work.batch - 1) / work.batch
 	for err == nil {

@@ -81,6 +81,7 @@ func TestSeriesRestAndWakeWithNoChangeToAnAnswer(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &shortLives{world: newWorld(t, 1, Config{}), Rand: rand.New(rand.NewPCG(seed, 3)), live: []int{0, 1, 2, 3}, born: 3, levels: map[string]float64{}}
+			s.helpers.each = oracle.Pick(s.Rand, 4, stripsPerHelper) // With few, its reads count as wide.
 			s.pass(8*hour, 5*minute, s.scrape)
 			for _, l := range []*leaf.Leaf{
 				overTime("increase(_[10h])", reach, leaf.Sum), overTime("delta(_[10h]) > 20", reach, leaf.Min), overTime("max_over_time(_[10h])", reach, leaf.Max),

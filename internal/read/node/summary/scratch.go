@@ -22,6 +22,8 @@ type scratch struct {
 	now   int64
 	read  int64 // raw samples
 	floor int64 // of a read, as in shardapi.Read
+	// keepsEdge is as in kernel.Runner. It is set for a wide instant, where halving a strip's cost shortens the wait.
+	keepsEdge bool
 	// of is the summary that the work at hand is for, or nil. A panic is blamed on it.
 	of *summary
 
@@ -95,6 +97,7 @@ func (sc *scratch) release() {
 	sc.releaseRunner()
 	sc.store = nil
 	sc.floor = 0
+	sc.keepsEdge = false
 	sc.worker = nil
 	sc.ctx = nil
 	sc.of = nil
@@ -128,6 +131,7 @@ func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
 		sc.runner.Charge(s.limitRunner())
 	}
 	sc.runner.Floor = sc.floor
+	sc.runner.KeepsEdge = sc.keepsEdge
 	return sc.runner
 }
 
