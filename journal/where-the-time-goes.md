@@ -40,3 +40,7 @@ That made 277 bytes a sample between members, and 150 to 220 MB/s of disk on eac
 | of all work: walking summaries' members; building labels for patterns; evaluating samples | | 6%; 6%; 3% |
 
 **Wrong guess.** An earlier trial on 30 machines took 6.9 cores for the writes, and we expected about twice that. We had planned for queries to be the largest cost. They and their summaries were under a third.
+
+## The second question
+
+The gateways' tables are gone, a series is smaller, and patterns and summaries have indexes. Does the estate hold on the same nine machines now, and what is the largest cost?
