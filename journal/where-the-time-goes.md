@@ -44,3 +44,25 @@ That made 277 bytes a sample between members, and 150 to 220 MB/s of disk on eac
 ## The second question
 
 The gateways' tables are gone, a series is smaller, and patterns and summaries have indexes. Does the estate hold on the same nine machines now, and what is the largest cost?
+
+The build is "engine: keep a join on the gateway if the shards would merge few groups". The senders kept three times as many requests of history in flight. After four
+minutes of warm-up, 14 were timed. In the fourth, one zone's nodes were killed, and they started again a minute later. Other guests took up to 25% of a machine.
+Waits with queries are the senders', from when each request was due. None of 581 checked answers differed, and one query of 1.7 million failed.
+
+| phase | took | limit | half, 90%, all | the nodes' machines, until 90% | why the last was last |
+|---|---|---|---|---|---|
+| define 104 million series, with 20 minutes of samples | 180 s | 18 s | half of the series at 80 s, 90% at 155 s | 43 to 67% computing, disk 7%, 35 MB/s sent; the rest idle | One team had 40 million series, and another 30. A node applies a batch at the pace of its slowest shard |
+| the next 40 minutes | 180 s | 24 s | the two senders ended 5 s apart | not read | |
+| live writes alone | **14 cores**: 10.2 and 3.9; 20 bytes a sample between members | 1.1 cores | a write in the gateway: 48 ms, and 145 at p99 | 17% computing, disk 7% | A request waits for every shard, and a sweep held a large shard's lock for 100 to 150 ms |
+| with 2,000 queries a second | **23 to 27 cores**; 93 to 99 GB anonymous, 31 to 35 of mapped files | 2 cores, 25 GB | a panel: 20 ms, and 55 to 94 at p99. A rule's p99: 40 to 86. A write's: 160 to 250 | 29% computing, disk 10% | A panel asked 4.4 nodes, and spent a mean of 8 ms in the network |
+| a zone is killed | writes stopped for about 13 s, and a panel's p99 was 3.3 s in that minute | the 3 s of a lease | | | **New primaries were reading 35 million keys** from their stores |
+| its nodes start | 39 s | 7 s | 30, 36 and 39 s | | 3.5 to 4.2 GB of log, and then 5 s for saved summaries |
+| they take their shards back | senders fell 51 s behind | 0 | | | They read the keys only once they led, at 0.35 million a second |
+
+Writes were now two thirds of all CPU. On the nodes, applying took 23%, checkpoints and merges 15%, system calls 11%, serving reads 13%, summaries 8% and the collector 7%.
+
+**Wrong guess.** Reading the keys at a change of primary had cost little with a few million series on one machine. At full size it made a planned return worse than the failure.
+
+## The third question
+
+Does the estate hold on six machines, and does a lost zone still stop the writes?
