@@ -71,6 +71,22 @@ A fetch from another gateway had 40 ms. On 1,000 nodes a round trip took 30, an 
 about homes, and read whole ranges again, which kept the network full. Now only silence moves a home. In the next run, on 400 nodes, 362 of 226,000 fetches were late.
 The price is that the queries which meet a newly dead home wait 240 ms.
 
+## Halving and doubling
+
+Copies are paced by their bytes, yet halving a cluster of small shards still took the panel p99 to five times its normal. A node took part in up to 64 moves at once, each with its syncs, views and warm-up.
+These are single runs of a million of the estate's series and 200 queries a second, with all processes on four cores of a machine whose load was 70 to 100. No query failed.
+
+| | moves at once | panel p99, ms | rule p99 | write p99 | the moves took |
+|---|---|---|---|---|---|
+| 12 nodes, with no change | | 116 | 34 | 114 | |
+| 12 to 6 | 64 | 611 | 379 | 1,342 | 38 s |
+| | 8 | 169 | 95 | 265 | over 73 s |
+| | **12** | 195 | 98 | 299 | over 103 s |
+| 6 nodes, with no change | | 76 | 23 | 118 | |
+| 6 to 12 | 64 | 191 | 133 | 1,133 | 23 s |
+
+So a node that answers queries takes only 12 moves that can wait. A lost copy is rebuilt as fast as before. Large shards should lose no time by that, since their bytes set the pace.
+
 ## Left open
 
 - Widening for heat cost 20 to 35 cores for over a minute in the second run.

@@ -109,12 +109,14 @@ func Next(m *cluster.Map, r Reports) {
 	f.repair()
 	f.drainFull()
 	if r.Loads != nil && !r.Filling {
+		f.canWait = true
 		f.partNews()
 		if r.HeatLasts && !f.overloaded(r) {
 			f.cool(r.Turn)
 		}
 		f.balance(r.Turn)
 		f.balanceRoles()
+		f.canWait = false
 	}
 	f.shareReads(r)
 	inSync := MaxCopies

@@ -307,3 +307,34 @@ func TestNodesThatJoinOneByOneKeepFewPeers(t *testing.T) {
 		t.Errorf("a mean node has %.1f peers", f.meanPeers)
 	}
 }
+
+func TestOnlyMovesThatCanWaitAreHeldBackForQueries(t *testing.T) {
+	t.Parallel()
+	mostMoves := func(hasQueries bool, change func(*world)) (most int) {
+		w := newWorld(t, 1, placement.Default(), 9, 3)
+		w.r.Efforts = map[cluster.ID]cluster.Effort{}
+		for _, id := range w.nodes() {
+			if hasQueries {
+				w.r.Efforts[id] = cluster.Effort{CPU: 50_000, Reads: map[cluster.ShardID]int64{0: 10_000}}
+			}
+		}
+		change(w)
+		Next(w.m, w.r)
+		for _, n := range survey(w.m, w.r).nodes {
+			if n.live {
+				most = max(most, n.moves)
+			}
+		}
+		w.expect("afterwards", 1.6, 12)
+		return most
+	}
+	grow, shrink, lose := func(w *world) { w.add(9) }, func(w *world) { w.m.Leaving = w.nodes()[6:] }, func(w *world) { w.lose("n0000") }
+	for name, change := range map[string]func(*world){"growing": grow, "shrinking": shrink} {
+		if idle, serving := mostMoves(false, change), mostMoves(true, change); serving > gentleMoves || idle <= gentleMoves {
+			t.Errorf("%s: a node takes part in %d moves, and in %d under queries", name, idle, serving)
+		}
+	}
+	if idle, serving := mostMoves(false, lose), mostMoves(true, lose); serving != idle {
+		t.Errorf("a lost node's copies are rebuilt %d at a time, but %d under queries", idle, serving)
+	}
+}

@@ -14,6 +14,10 @@ import (
 // maxMoves bounds the moves that one node takes part in at once. Below it, the bound is an eighth of the node's shards.
 const maxMoves = 64
 
+// A node whose reads take leastServing, in millionths of a core, takes part in at most gentleMoves that can wait. Copies are paced by
+// their bytes, but each move also costs syncs, changes of view and a warm-up, however small its shard.
+const gentleMoves, leastServing = 12, 2000
+
 // node is one member's share of the work once every move in progress has ended.
 type node struct {
 	id      cluster.ID
@@ -24,6 +28,7 @@ type node struct {
 	live    bool // neither down nor lost
 	staying bool // neither lost nor leaving
 	stuck   bool
+	serving bool // it answers queries
 
 	measured bool // it has reported its capacity
 	series   budget
@@ -74,6 +79,8 @@ type fleet struct {
 	mean    int64 // load of a staying node
 
 	meanHeat, leastHeat int64
+
+	canWait bool // the moves that are being chosen save no copy and no full node
 }
 
 func survey(m *cluster.Map, r Reports) *fleet {
@@ -124,6 +131,11 @@ func (f *fleet) listNodes(r Reports) {
 			zone, zones[mb.Zone], sizes = len(sizes), len(sizes), append(sizes, 0)
 		}
 		n := &node{id: mb.ID, zone: zone, away: r.Away[mb.ID], stuck: r.Stuck[mb.ID], disk: &budget{}, peers: map[*node]int{}}
+		var reads int64
+		for _, cpu := range r.Efforts[mb.ID].Reads {
+			reads += cpu
+		}
+		n.serving = reads >= leastServing
 		n.down = mb.State == cluster.Down
 		n.live = !n.down && !r.Lost[mb.ID]
 		n.staying = !r.Lost[mb.ID] && !slices.Contains(f.m.Leaving, mb.ID)
@@ -241,6 +253,9 @@ func countMove(from, to []*node) {
 func (f *fleet) busy(n *node) bool {
 	share := max(len(n.shards), len(f.placed)*f.copies/max(f.staying, 1))
 	most := min(max(share/8, 2), maxMoves)
+	if f.canWait && n.serving {
+		most = min(most, gentleMoves)
+	}
 	if most > f.bundle { // A bundle that starts just below the bound would overshoot it.
 		most -= most % f.bundle
 	}

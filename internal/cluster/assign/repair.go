@@ -64,7 +64,9 @@ func (f *fleet) repair() {
 			broken[copies] = append(broken[copies], s)
 		}
 	}
+	defer func() { f.canWait = false }()
 	for _, s := range slices.Concat(broken[:]...) {
+		f.canWait = len(f.placed[s]) == f.copies && f.healthy(s)
 		if !f.movable(s) {
 			continue
 		}
