@@ -8,25 +8,33 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/keys"
 )
 
 // pruneKeysEvery is far less than a retired series' ref takes to be given again.
 const pruneKeysEvery = 10 * time.Minute
 
-// keyTable is what the primary of a shard knows of its series' keys. Backups have none.
+// A table that was recalled ahead is too old after earlyKeysLast, or once its shard has grown by one part in earlyKeysGrowth.
+const earlyKeysLast, earlyKeysGrowth = 2 * time.Minute, 32
+
+// keyTable is what the primary of a shard knows of its series' keys. A backup has one only if it is to take the lead.
 type keyTable struct {
 	keys.Table
 	secret string
 	// recall is not 0 while the news may lack some of the series that came from the store. See batch.Outcome.Recall.
 	recall atomic.Uint32
+	// inUse is set once it has served a primary, whose lessons keep it up to date.
+	inUse atomic.Bool
+
+	// As they were when it was recalled.
+	copies, slots uint32
+	at            time.Duration
 }
 
 // slotKeys holds a slot's keyTable.
@@ -35,10 +43,10 @@ type slotKeys struct {
 	table     atomic.Pointer[keyTable]
 }
 
-// readyKeys returns a shard's table, or nil if that has yet to be recalled.
+// readyKeys returns a shard's table, or nil if that has yet to be recalled or put to use.
 func (h *Host) readyKeys(m *cluster.Map, id cluster.ShardID) *keyTable {
 	if s := h.slots.find(id); s != nil {
-		if t := s.keys.table.Load(); t != nil && t.secret == m.KeySecret {
+		if t := s.keys.table.Load(); t != nil && t.secret == m.KeySecret && t.inUse.Load() {
 			return t
 		}
 	}
@@ -49,29 +57,37 @@ func (h *Host) isPrimaryIn(m *cluster.Map, id cluster.ShardID) bool {
 	return int(id) < len(m.Shards) && m.Shards[id].View.Primary == h.cfg.ID
 }
 
-// recallKeys gives a shard that this node leads a table of the series in its store. Without it, each failover would have
-// all of them sent with their labels at once.
+// recallKeys returns the table of a shard that this node leads.
 func (h *Host) recallKeys(m *cluster.Map, id cluster.ShardID) *keyTable {
-	sh := h.Held(id)
-	if sh == nil || !h.isPrimaryIn(m, id) {
+	s := h.slots.find(id)
+	if s == nil || !h.isPrimaryIn(m, id) {
 		return nil
 	}
-	s := h.slots.find(id)
+	t := h.freshKeys(m, s)
+	if t != nil {
+		t.inUse.Store(true)
+	}
+	return t
+}
+
+// freshKeys gives a slot a table of the series in its store, unless it has a good one. Without that, each change of primary
+// would have all of them sent with their labels at once.
+func (h *Host) freshKeys(m *cluster.Map, s *slot) *keyTable {
 	s.keys.recalling.Lock()
 	defer s.keys.recalling.Unlock()
-	if t := h.readyKeys(m, id); t != nil {
-		return t
+	copies, sh := s.copies.Load(), s.held.Load()
+	if sh == nil {
+		return nil
 	}
-	t, hasher := &keyTable{secret: m.KeySecret}, keys.NewHasher(m.KeySecret)
-	const step = 32 << 10 // slots; a shard of millions of series would hold its writes up for seconds on one core
-	pieces := make([][]batch.KnownSeries, (sh.Slots()+step-1)/step)
-	inParallel(len(pieces), runtime.GOMAXPROCS(0), func(i int) {
-		keyOf := hasher.Neighbours()
-		sh.EachWritable(uint32(i)*step, uint32(i+1)*step, func(ref batch.Ref, lset labels.Labels) {
-			pieces[i] = append(pieces[i], batch.KnownSeries{Key: keyOf(lset).Series(), Ref: ref})
-		})
-	})
-	series := slices.Concat(pieces...)
+	t, slots := s.keys.table.Load(), sh.Slots()
+	if t != nil && t.secret == m.KeySecret {
+		isRecent := h.now()-t.at < earlyKeysLast && slots <= t.slots+t.slots/earlyKeysGrowth
+		if t.inUse.Load() || (t.copies == copies && isRecent) {
+			return t
+		}
+	}
+	t = &keyTable{secret: m.KeySecret, copies: copies, slots: slots, at: h.now()}
+	series := writableSeries(sh, slots, m.KeySecret)
 	if len(series) > 0 {
 		t.Learn(series)
 		t.recall.Store(rand.Uint32() | 1)
@@ -79,6 +95,22 @@ func (h *Host) recallKeys(m *cluster.Map, id cluster.ShardID) *keyTable {
 	h.metrics.recalledKeys.Add(float64(len(series)))
 	s.keys.table.Store(t)
 	return t
+}
+
+func writableSeries(sh *store.Shard, slots uint32, secret string) []batch.KnownSeries {
+	const step = 32 << 10 // slots; a shard of millions of series would hold its writes up for too long on one core
+	hasher := keys.NewHasher(secret)
+	hash := func(name, value string) store.LabelSum {
+		key := hasher.Label(name, value)
+		return store.LabelSum{key.A, key.B}
+	}
+	series := make([]batch.KnownSeries, slots)
+	inParallel(int(slots+step-1)/step, runtime.GOMAXPROCS(0), func(i int) {
+		sh.SumWritable(uint32(i)*step, min(uint32(i+1)*step, slots), hash, func(ref batch.Ref, sum store.LabelSum) {
+			series[ref.Slot()] = batch.KnownSeries{Key: keys.Key{A: sum[0], B: sum[1]}.Series(), Ref: ref}
+		})
+	})
+	return slices.DeleteFunc(series, func(s batch.KnownSeries) bool { return s.Key.Short == 0 })
 }
 
 // mustRecall reports whether a keyed frame may have to wait for recallKeys.
@@ -141,21 +173,41 @@ func (h *Host) resolveKeys(c *call, logFull bool) error {
 	return nil
 }
 
-// runKeys frees the keys of retired series, and those of shards that this node no longer leads.
+// runKeys recalls the keys of the shards that this node is to lead, so that their writes need not wait for that when a node
+// returns or a shard moves. It frees the keys of retired series, and of shards that other nodes lead.
 func (h *Host) runKeys() {
-	const looks = 64 // in a period
-	for look := 0; pulse.Sleep(h.ctx, pulse.Until(pruneKeysEvery/looks)); look++ {
-		m := h.cfg.Control.Map()
-		for _, s := range h.slots.all() {
-			t, sh := s.keys.table.Load(), s.held.Load()
-			switch {
-			case t == nil:
-			case sh == nil || !h.isPrimaryIn(m, s.id):
-				s.keys.table.CompareAndSwap(t, nil)
-			case int(s.id)%looks == look%looks:
-				t.Prune(sh.Retired)
+	const lookEvery = time.Second
+	for look := 0; ; look++ {
+		if m := h.cfg.Control.Map(); m != nil && m.Level() >= level.Grown && m.KeySecret != "" {
+			teamsShare := m.TeamsShareAPrimary()
+			for _, s := range h.slots.all() {
+				const looks = int(pruneKeysEvery / lookEvery)
+				h.reviewKeys(m, s, teamsShare, int(s.id)%looks == look%looks)
 			}
 		}
+		if !pulse.Sleep(h.ctx, pulse.Until(lookEvery)) {
+			return
+		}
+	}
+}
+
+func (h *Host) reviewKeys(m *cluster.Map, s *slot, teamsShare, prunes bool) {
+	if int(s.id) >= len(m.Shards) || h.ctx.Err() != nil {
+		return
+	}
+	t, sh, replicas := s.keys.table.Load(), s.held.Load(), m.Shards[s.id].Replicas
+	if sh != nil && h.isPrimaryIn(m, s.id) {
+		if t != nil && prunes {
+			t.Prune(sh.Retired)
+		}
+		return
+	}
+	isPreferred := sh != nil && len(replicas) > 0 && cluster.Preference(replicas, teamsShare)[0] == h.cfg.ID
+	if t != nil && (t.inUse.Load() || !isPreferred) {
+		s.keys.table.CompareAndSwap(t, nil)
+	}
+	if isPreferred {
+		h.freshKeys(m, s)
 	}
 }
 

@@ -71,3 +71,32 @@ func TestANewPrimaryRecallsKeysAndAsksForNewsUntilItIsTold(t *testing.T) {
 		return out.Recall == 0
 	})
 }
+
+func TestAReturningNodeHasItsKeysBeforeItLeads(t *testing.T) {
+	r := newRig(t, 3, 1, nil)
+	r.control.edit(useKeys)
+	r.write()
+	r.commit(batch.Entry{Data: sampleEntry("m", 1)})
+	r.kill(0)
+	r.write()
+	r.control.down.Store(true) // so that it cannot be given the lead
+	r.start(0)
+	r.eventually("it has recalled both series", func() bool { return r.host(0).knownKeys() == 2 })
+	require.NotEqual(t, r.nodes[0].id, r.control.Map().Shards[0].View.Primary)
+
+	r.control.down.Store(false)
+	r.heal()
+	out := r.commitKeyed(keyedFrame("m", 2, 2))
+	require.Empty(t, out.Result.Rejects)
+	require.NotZero(t, out.Recall)
+}
+
+func TestKeysThatWereRecalledAheadAreRecalledAgainIfTheShardHasGrown(t *testing.T) {
+	r := newRig(t, 1, 1, nil)
+	r.control.edit(useKeys)
+	r.write()
+	early := r.host(0).freshKeys(r.control.Map(), r.host(0).slots.find(0))
+	require.Equal(t, 1, early.Len())
+	r.commit(batch.Entry{Data: sampleEntry("m", 1)})
+	require.Empty(t, r.commitKeyed(keyedFrame("m", 2, 2)).Result.Rejects)
+}

@@ -42,28 +42,6 @@ func (h Hasher) Labels(lset labels.Labels) (sum Key) {
 	return sum
 }
 
-// Neighbours returns a function that is Labels, and quicker for series that share most labels with the one before.
-func (h Hasher) Neighbours() func(labels.Labels) Key {
-	type known struct {
-		labels.Label
-		key Key
-	}
-	var last []known
-	return func(lset labels.Labels) (sum Key) {
-		position := 0
-		lset.Range(func(l labels.Label) {
-			if position == len(last) {
-				last = append(last, known{l, h.Label(l.Name, l.Value)})
-			} else if l != last[position].Label {
-				last[position] = known{l, h.Label(l.Name, l.Value)}
-			}
-			sum = sum.Plus(last[position].key)
-			position++
-		})
-		return sum
-	}
-}
-
 // Term is what a series adds to its group's check. It depends on where the sample stands, or two series with one short key
 // could swap their samples unnoticed. place counts the floats of the shard's entry from 0, and its histograms from FirstHistogram.
 func Term(tail uint64, shard uint32, place int) uint64 {

@@ -25,18 +25,6 @@ func TestLabelsThatSwapTheirPartsHaveOtherKeys(t *testing.T) {
 	require.NotEqual(t, h.Labels(labels.FromStrings("ab", "c")), h.Labels(labels.FromStrings("a", "bc")))
 }
 
-func TestNeighboursHaveTheKeysThatTheyHaveAlone(t *testing.T) {
-	r, h := suite.Rand(t), NewHasher("secret")
-	keyOf := h.Neighbours()
-	for range 1000 {
-		b := labels.NewBuilder(labels.EmptyLabels())
-		for _, name := range []string{"a", "b", "c"} {
-			b.Set(name, []string{"", "x", "y"}[r.IntN(3)])
-		}
-		require.Equal(t, h.Labels(b.Labels()), keyOf(b.Labels()))
-	}
-}
-
 func TestATableAgreesWithAMap(t *testing.T) {
 	r := suite.Rand(t)
 	for _, shortOf := range []func() uint32{

@@ -57,7 +57,7 @@ func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error 
 	}
 	end := f.at
 	more := f.next()
-	isKeyed := m.keyer != nil && !(more && f.tag == v1Label)
+	isKeyed := m.keyer != nil && (!more || f.tag != v1Label)
 	for ; more && f.tag == v1Label; more = f.next() {
 		end = f.at
 	}
