@@ -55,7 +55,7 @@ func (c *clocks) note(id cluster.ID, lag time.Duration) {
 
 // untilShortTick returns the time to the next instant of a small cluster. Gateways go by the clock of the first node, in the
 // order of ids, that has lately answered them.
-func (c *clocks) untilShortTick(now time.Time) time.Duration {
+func (c *clocks) untilShortTick(tick time.Duration, now time.Time) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var first cluster.ID
@@ -67,7 +67,7 @@ func (c *clocks) untilShortTick(now time.Time) time.Duration {
 	if first != "" {
 		now = now.Add(-slices.Min(c.nodes[first].lags[:]))
 	}
-	return cluster.ShortTick - now.Sub(now.Truncate(cluster.ShortTick))
+	return tick - now.Sub(now.Truncate(tick))
 }
 
 func (c *clocks) planFor(m *cluster.Map) *phasePlan {

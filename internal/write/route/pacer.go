@@ -77,8 +77,9 @@ func (p *pacer) submit(r *Request, m *cluster.Map, now time.Time) time.Duration 
 	steady := p.traffic.steady
 	p.mu.Unlock()
 	if !plan.large {
-		p.submitWhole(r, m, departure{tick: cluster.ShortTick, atInstant: steady})
-		return cluster.ShortTick
+		tick := p.shortTick()
+		p.submitWhole(r, m, departure{tick: tick, atInstant: steady})
+		return tick
 	}
 	halvings := p.halvings(r, cluster.WriteTick, now)
 	if halvings > 0 {
@@ -94,6 +95,16 @@ func (p *pacer) submit(r *Request, m *cluster.Map, now time.Time) time.Duration 
 		p.submitWhole(r, m, departure{tick: maxTick >> halvings, hurried: halvings > 0})
 	}
 	return maxTick >> halvings
+}
+
+// shortTick doubles cluster.ShortTick while it stays under half of what commits take. More rounds would gain senders
+// little then, and give nodes that are short of cores more entries to apply.
+func (p *pacer) shortTick() time.Duration {
+	tick := cluster.ShortTick
+	for 4*tick <= time.Duration(p.commitTime.Load()) {
+		tick *= 2
+	}
+	return tick
 }
 
 // departure says when a request that is not cut into phases is to leave.
@@ -123,7 +134,7 @@ func (p *pacer) submitWhole(r *Request, m *cluster.Map, d departure) {
 	case p.size >= min(largeRound, largeFrame*int64(len(m.Members))):
 		wait = 0
 	case d.atInstant && isFirst:
-		wait = p.phases.clocks.untilShortTick(now)
+		wait = p.phases.clocks.untilShortTick(d.tick, now)
 	case d.atInstant: // The timer is set, and may be late.
 		return
 	case len(p.waiting) >= p.expected:

@@ -246,6 +246,27 @@ func TestSteadyArrivalsLeaveAtTheInstantsOfAShortTickByTheNodesClock(t *testing.
 	})
 }
 
+func TestSlowNodesGetFewerRoundsUntilTheyRecover(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		var commit atomic.Int64
+		c.Before = func(context.Context, string) error {
+			time.Sleep(time.Duration(commit.Load()))
+			return nil
+		}
+		require.NoError(t, write(w, 1, span(0, 10)))
+		roundsASecond := func(takes time.Duration) int {
+			commit.Store(int64(takes))
+			send := func(int64) { assert.NoError(t, write(w, 1, span(0, 10))) }
+			steadily(3*time.Second, send)
+			before := c.Counts().Frames
+			steadily(5*time.Second, send)
+			return (c.Counts().Frames - before) / 2 / 5 // The metric is on two nodes.
+		}
+		require.LessOrEqual(t, roundsASecond(400*time.Millisecond), 9)
+		require.GreaterOrEqual(t, roundsASecond(5*time.Millisecond), 30)
+	})
+}
+
 func TestSendersThatWaitForEachReplyAreNotHeldBack(t *testing.T) {
 	for _, connections := range []int{1, 4, 50} {
 		simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
