@@ -43,13 +43,13 @@ A check for each entry was the first plan. A tenth of the estate's requests have
 - **Quotas.** A sender that takes up a loaded series must ask for room. Loads teach nothing, and a recall leaves their series out.
 - **Moves.** A ref proved that a define had passed the grid's check. A recall takes only metrics that the shard serves, and a keyed sample that must wait for a move goes again with its labels.
 
-The table stays for OTLP, whose labels cost a microsecond to build, for loads, and for level 2. **So a gateway's memory still grows with OTLP's series.**
+The table stays for OTLP, which must build its labels to have a key, for loads, and for level 2. **So a gateway's memory still grows with OTLP's series.**
 
 ## What went wrong
 
 | | how we knew | mended by |
 |---|---|---|
-| We took a recall for a second's work. It built and hashed each label set, with 13 allocations, on one core for each shard | At full size it ran at 0.35 million series a second and node. Writes stopped for 13 s when a zone was killed, and were slow for 45 s when it returned | Adding up the hashes of recent pairs, on all cores: 270 to 315 ns of CPU a series, in shards of 430,000. A preferred primary recalls before it leads |
+| We took a recall for a second's work. It built and hashed each label set, with an allocation for each label, on one core for each shard | At full size it ran at 0.35 million series a second and node. Writes stopped for 13 s when a zone was killed, and were slow for 45 s when it returned | Adding up the hashes of recent pairs, on all cores: 270 to 315 ns of CPU a series, in shards of 430,000. A preferred primary recalls before it leads |
 | Each label was hashed, and one of 128 bytes left the quick path | 460 ns a sample in a profile | Hashing only what differs from the last series: 300. One comparison across equal labels: 200 |
 | A first load sent all its samples twice, and primaries built each entry anew | Gateways took 3 cores each, from 1.3, and resolving a quarter of the nodes' CPU | Requests with 16 samples a series go with labels at once, and entries with no key go as they are |
 | Pruning every two minutes | 3% of a node | Every ten |

@@ -28,7 +28,11 @@ A write with new series takes two ticks, and those are a tenth of all, so 40 wou
 | keys, and 20 ms | 38; 112 | 4,024 | 297 | 22.0 |
 | keys, 30 ms, and applying beside the sync | 35; 67 | 2,858 | 217 | 20.8 |
 
-**So a lightly loaded cluster pays for its waits:** 0.6 cores more here. Entries are bounded by the shards and the tick, so that cost does not grow with the load.
+The first row also lacks that day's changes to the store. **So a lightly loaded cluster pays for its waits:** 0.6 cores more here. Entries are bounded by the shards and the tick, so that cost does not grow with the load.
+
+**And an overloaded one catches up more slowly.** We sent the first scrapes of 4 million series, at a million samples a second, to four busy cores that could not keep up. With the table and the long tick they took
+0.89, 1.07 and 1.26 million a second, and with keys and the short tick 0.68, 0.59 and 0.83, alternately. That is why the tick now doubles. In one lighter pair of runs, doubling took the nodes from 2,408 ns a sample
+to 2,243, which is within the noise. Full load on an idle machine has not been timed.
 
 Applying was serial up to 128 KiB of entries, and came before the sync. At full size that made a round 27 ms long, of which the log took 1. A worker now gets 32 KiB.
 We also fetch only the tracks of the lanes that a queue has, and the next entry's shard ahead. `BenchmarkEstateTicks` could not tell that from noise: 2,159 ns a sample before, and 2,360 after, in one run each.

@@ -43,6 +43,7 @@ func (r *rig) commitKeyed(frame []byte) batch.Outcome {
 func TestANewPrimaryRecallsKeysAndAsksForNewsUntilItIsTold(t *testing.T) {
 	r := newRig(t, 3, 1, nil)
 	r.control.edit(useKeys)
+	r.write()
 	unknown := []batch.Reject{{Cause: batch.UnknownRef}}
 	first := r.commitKeyed(keyedFrame("m", 1, 1))
 	require.Equal(t, unknown, first.Result.Rejects)
