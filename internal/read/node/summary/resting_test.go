@@ -14,9 +14,12 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/node/scan"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/suite"
 )
 
@@ -27,6 +30,42 @@ type shortLives struct {
 	live   []int
 	born   int
 	levels map[string]float64
+
+	// If paired is set, two replicas send every sample. Each now and then holds its samples back, or loses them.
+	paired   bool
+	unsent   [2][]storetest.Sample
+	cutUntil [2]int64
+}
+
+func (s *shortLives) write(lset labels.Labels, t int64, v float64) {
+	if !s.paired {
+		s.world.write(lset, t, v)
+		return
+	}
+	for replica := range s.unsent {
+		s.unsent[replica] = append(s.unsent[replica], storetest.Sample{Labels: lset, Replica: strconv.Itoa(replica), T: t - int64(replica), V: v})
+	}
+}
+
+// send writes what the replicas have, unless they are cut off.
+func (s *shortLives) send() {
+	for replica, samples := range s.unsent {
+		if len(samples) == 0 || s.now() < s.cutUntil[replica] {
+			continue
+		}
+		s.unsent[replica] = nil
+		if s.IntN(20) == 0 {
+			s.cutUntil[replica] = s.now() + s.Int64N(3*hour)
+		}
+		if len(samples) > 20 && s.IntN(2) == 0 {
+			continue
+		}
+		s.shards[0].Write(func(b *batch.Builder) {
+			for _, x := range samples {
+				b.Float(b.Define(x.Stream()), x.T, x.V)
+			}
+		})
+	}
 }
 
 func (s *shortLives) series(pod, code int) labels.Labels {
@@ -53,6 +92,7 @@ func (s *shortLives) scrape() {
 			s.live[i] = s.born
 		}
 	}
+	s.send()
 	s.sweep(never)
 }
 
@@ -75,12 +115,37 @@ func (s *shortLives) disturb() {
 	}
 }
 
+// compareAboveFloor checks a read for a tenant whose retention is shorter than the window.
+func (s *shortLives) compareAboveFloor(id plan.ID, l *leaf.Leaf, g leaf.Grid, floor int64) {
+	sh, got, want := s.shards[0], partial.New(l, g), partial.New(l, g)
+	attest := shardapi.Attest{Floor: sh.Floor()}
+	_, err := s.Reader(&shardapi.Read{Leaf: l, Grid: g, Summary: id, Floor: floor})(s.Context(), got, sh.Shard, &attest)
+	require.NoError(s, err)
+	if attest.Status != shardapi.OK {
+		return
+	}
+	program, err := kernel.Compile(l)
+	require.NoError(s, err)
+	alone := program.Runner()
+	defer alone.Release()
+	alone.Floor = floor
+	series, err := sh.Select(nil, l.Matchers, floor, g.End())
+	require.NoError(s, err)
+	for _, one := range series {
+		steps, err := alone.Eval(sh.Shard, one, g)
+		require.NoError(s, err)
+		want.Add(want.Group(l.GroupLabels(one.Labels())), one.Labels(), steps)
+	}
+	require.NoError(s, oracle.Diff(finish(s, got), finish(s, want), oracle.Tolerance{Relative: 1e-9}))
+}
+
 func TestSeriesRestAndWakeWithNoChangeToAnAnswer(t *testing.T) {
 	const reach = 10 * hour
-	for seed := range uint64(suite.Size(2, 8)) {
+	for seed := range uint64(suite.Size(4, 12)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &shortLives{world: newWorld(t, 1, Config{}), Rand: rand.New(rand.NewPCG(seed, 3)), live: []int{0, 1, 2, 3}, born: 3, levels: map[string]float64{}}
+			s.paired = seed%4 >= 2
 			s.helpers.each = oracle.Pick(s.Rand, 4, stripsPerHelper) // With few, its reads count as wide.
 			s.pass(8*hour, 5*minute, s.scrape)
 			for _, l := range []*leaf.Leaf{
@@ -107,8 +172,13 @@ func TestSeriesRestAndWakeWithNoChangeToAnAnswer(t *testing.T) {
 					g = sum.Window.Stored(s.now())
 					g.N += oracle.Pick(s.Rand, 0, 0, 2, 20) // Some end after any pool does.
 				}
+				if s.paired {
+					clear(s.written)
+					s.believe(s.shards[0].Shard)
+				}
 				a := s.read(sum.ID, q, g)
 				require.NoError(t, s.compare(a), "round %d", round)
+				s.compareAboveFloor(sum.ID, q, leaf.Instant(sum.Window.Edge(s.now())), s.now()-s.Int64N(reach))
 				if a.whole() {
 					served++
 				}
