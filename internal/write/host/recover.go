@@ -147,7 +147,11 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 	}
 	worker := h.cfg.Cores.Begin(sched.Repair)
 	defer worker.End()
-	err = h.replay(s.id, sh, f.Log.At(f.Commit), func() { _ = worker.Pause(context.Background()) }) // It fails only with its context.
+	err = h.replay(s.id, sh, f.Log.At(f.Commit), func() {
+		if goesOnWithout(h.cfg.Control.Map(), s.id, h.cfg.ID) {
+			_ = worker.Pause(context.Background()) // It fails only with its context.
+		}
+	})
 	switch {
 	case errors.Is(err, wire.ErrVersion):
 		return fmt.Errorf("the log of shard %d: %w", s.id, err)
@@ -159,6 +163,15 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 		return nil
 	}
 	return h.requireKnownEntries(s.id, sh.Position().Index+1, f.Log.Last().Index)
+}
+
+// goesOnWithout reports whether other nodes serve a shard, by a map that may be nil. Only then may its replay give way to other work.
+// After a restart of everything that work is queries which wait for the replay.
+func goesOnWithout(m *cluster.Map, id cluster.ShardID, self cluster.ID) bool {
+	if m == nil || int(id) >= len(m.Shards) {
+		return false
+	}
+	return !m.Shards[id].View.Has(self) && m.LiveCopies(id) >= 2
 }
 
 // requireKnownEntries fails if a later release wrote one of the entries that are still to be applied. The shard would otherwise
