@@ -59,4 +59,7 @@ On 400 small nodes the price is not worth paying either: [bundles](fewer-nodes.m
 **The balancer chased the reports.** In the first scrape on nine machines, shards moved although the teams ended within 3% of each other. Nodes report every five seconds, each at its own moment, so
 while series double, whoever reported last looks heaviest. Nothing now moves for balance within a minute of the cluster's growing by a tenth. A node that is nearly full still gives shards away.
 
-**From 16 nodes on, one node of each team led all its shards.** That saves fsyncs on small nodes. On large ones it gives a third of the nodes all the work that a primary does for each sample. Dense clusters now spread it. That is argued, not measured.
+**From 16 nodes on, one node of each team led all its shards.** That saves fsyncs on small nodes. On large ones it gives a third of the nodes all the work that a primary does for each sample. Dense clusters now spread it.
+
+All of this together ran once on 18 real nodes, with 600,000 series and 150 queries a second. The busiest node had 1.30 times the median's CPU and 1.06 times its memory, against 1.36 and 1.11 as small nodes, and no shard moved.
+The nodes took 0.72 cores against 0.42, for twice the frames. At that size messages are nearly all the work, so the run shows the price and not the gain. **Large nodes that hold little pay it too.**

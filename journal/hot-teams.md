@@ -84,8 +84,10 @@ These are single runs of a million of the estate's series and 200 queries a seco
 | | **12** | 195 | 98 | 299 | over 103 s |
 | 6 nodes, with no change | | 76 | 23 | 118 | |
 | 6 to 12 | 64 | 191 | 133 | 1,133 | 23 s |
+| | **12** | 252 | 91 | 262 | 39 s |
 
 So a node that answers queries takes only 12 moves that can wait. A lost copy is rebuilt as fast as before. Large shards should lose no time by that, since their bytes set the pace.
+The doubling's panels did not gain: 3.3 times the normal of six nodes, or 2.2 times that of twelve. Their p99 rests on about two dashboards, and the machine's load had risen from 70 to 100.
 
 ## Left open
 
