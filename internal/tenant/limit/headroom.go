@@ -22,7 +22,8 @@ const (
 	// livePerQuota bounds the series that have not retired, ended ones included. It holds only for late series.
 	livePerQuota = 3
 	// floodedFor is how long the metrics that grew get no new series, after ended ones have come back and passed the ceiling.
-	// A target that stays away for longer finds its series retired, so they must ask again.
+	// It is short, since a rollback waits as long. A target that stays away for longer can gain a second time, and the
+	// metrics then wait for HeadroomLasts, by when series that have ended are retired and must ask again.
 	floodedFor = 2 * time.Minute
 	// A metric has grown if it has gained at least one in grownPart of what the metric that gained most has.
 	grownPart = 4
@@ -69,6 +70,8 @@ type Standing struct {
 	OthersLimit int64 `json:"others_limit,omitempty"`
 	// RefusedAt is when a series was last refused while the tenant was at its bound.
 	RefusedAt time.Time `json:"refused_at,omitzero"`
+	// FloodedUntil is when the metrics in Grown may have new series again. See floodedFor.
+	FloodedUntil time.Time `json:"flooded_until,omitzero"`
 }
 
 // headroom applies the rule to one tenant. Its numbers are those of the last count, plus the series that were admitted since.
@@ -84,8 +87,7 @@ type headroom struct {
 	others int64            // of sizes outside Grown, while the tenant is at its bound
 	live   int64            // total, and the series that have ended within the last 15 minutes
 
-	counted   int64     // total at the last count
-	floodedAt time.Time // see floodedFor
+	counted int64 // total at the last count
 }
 
 // A tally is a count of a tenant's series, as headroom takes it.
@@ -103,8 +105,8 @@ func (h *headroom) observe(t tally, quota Quota, now time.Time) {
 	h.sizes = t.sizes
 	h.live = t.live
 	h.total = sumOf(t.sizes)
-	if !isNewQuota && previous != nil && t.least > h.counted && h.total > 2*h.Quota+h.Quota/4 {
-		h.floodedAt = now
+	if !isNewQuota && previous != nil && t.least > h.counted {
+		h.noteReturn(now)
 	}
 	h.counted = h.total
 
@@ -131,6 +133,22 @@ func (h *headroom) observe(t tally, quota Quota, now time.Time) {
 	}
 }
 
+// noteReturn follows a count that has found series back which had ended.
+func (h *headroom) noteReturn(now time.Time) {
+	ceiling := 2*h.Quota + h.Quota/4
+	if h.total <= ceiling {
+		return
+	}
+	until := now.Add(floodedFor)
+	if h.total > ceiling+2*h.Quota { // One rollback cannot explain so many.
+		until = now.Add(HeadroomLasts)
+	}
+	if until.After(h.FloodedUntil) {
+		h.FloodedUntil = until
+		h.unsaved = true
+	}
+}
+
 // goOnWithoutCount takes the place of observe after a count has failed. A home that never counted takes the tenant to have no series,
 // or one shard's outage would keep new series from all the others.
 func (h *headroom) goOnWithoutCount(quota Quota, now time.Time) {
@@ -153,7 +171,7 @@ func (h *headroom) setQuota(quota Quota) (isNew bool) {
 	h.Quota = series
 	h.setAboveSince(time.Time{})
 	h.ReachedAt = time.Time{}
-	h.floodedAt = time.Time{}
+	h.FloodedUntil = time.Time{}
 	return true
 }
 
@@ -223,7 +241,7 @@ func (h *headroom) refusal(m Metric, isComputed bool, fewer int64, now time.Time
 		return MetricFull
 	case h.total-fewer < h.bound():
 		// Series that have ended can come back unasked. So a runaway whose target fails every other scrape would gain with each.
-		if hasGrown && now.Sub(h.floodedAt) < floodedFor {
+		if hasGrown && now.Before(h.FloodedUntil) {
 			return CameBack
 		}
 		return ""

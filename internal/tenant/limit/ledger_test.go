@@ -212,6 +212,41 @@ func TestARunawayWhoseTargetFlapsGainsOnlyOnce(t *testing.T) {
 	})
 }
 
+// Ten flaps of 30 s would hide both: a target that is away for longer than floodedFor, and a home that forgets the flaps.
+func TestAFlappingRunawayStopsGainingWhateverItsPauseAndItsHome(t *testing.T) {
+	for _, c := range []struct {
+		pause    time.Duration
+		newHomes bool
+		most     int
+	}{{0, true, 400}, {time.Minute, false, 400}, {3 * time.Minute, false, 600}, {12 * time.Minute, true, 600}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			inWorld(t, 100, func(w *world) {
+				runaway := samplesOf("runaway", 0, 2000)
+				for range 10 {
+					w.flap(runaway, 1)
+					if c.newHomes {
+						w.replaceHome()
+					}
+					time.Sleep(c.pause)
+				}
+				require.LessOrEqual(t, len(w.series), c.most)
+			})
+		})
+	}
+}
+
+// This is why a flapping runaway cannot be held to less than four quotas: up to the last write, it could be a rollback.
+func TestARollbackHasAllOfTheHeadroomAndPutsNoSeriesOut(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		bad, good := samplesOf("m", 1000, 500), samplesOf("m", 0, 200)
+		require.Equal(t, 300, w.keep(time.Minute, bad))
+		w.write(markers(bad))
+		require.Zero(t, w.keep(time.Minute, good))
+		require.Equal(t, 300, w.write(bad))
+		require.Equal(t, 400, w.active())
+	})
+}
+
 func TestTheRollbackOfATenantsMainMetricLosesNothing(t *testing.T) {
 	for _, quotaComesLate := range []bool{false, true} {
 		inWorld(t, 100, func(w *world) {
