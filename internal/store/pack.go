@@ -96,6 +96,7 @@ func (c *capture) byStrip() iter.Seq[[]written] {
 // catalog returns the entries of the captured retirees.
 func (c *capture) catalog() (retired []segment.Entry) {
 	slices.SortFunc(c.retirees, compareRetirees)
+	retired = make([]segment.Entry, 0, len(c.retirees))
 	for _, r := range c.retirees {
 		e := r.entry()
 		if r.choice != nil {

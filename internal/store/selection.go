@@ -67,10 +67,13 @@ type catalog struct {
 
 // lists is the series that a selection has found and not given.
 type lists struct {
-	live   liveList
-	ready  []Series // retired
-	taken  int      // of ready
-	picked Picked   // scratch
+	live  liveList
+	ready []Series // retired
+	// inLimbo has the retirees of ready, until the first page of a catalog. Their labels are built only as they are taken. After
+	// a runaway has ended, those of a whole shard would take more than the series did, in each query that selects them.
+	inLimbo []*retiree
+	taken   int    // of ready
+	picked  Picked // scratch
 }
 
 var spareLists = sync.Pool{New: func() any { return new(lists) }}
@@ -138,8 +141,15 @@ func (sel *Selection) next(dst []Series, most int) ([]Series, error) {
 // appendRetired appends up to most of the retired series that are ready. If none are, it reads a page or ends the selection.
 func (sel *Selection) appendRetired(dst []Series, most int) ([]Series, error) {
 	if n := min(most, len(sel.ready)-sel.taken); n > 0 {
+		for i := sel.taken; i < sel.taken+n; i++ {
+			s := sel.ready[i]
+			if i < len(sel.inLimbo) {
+				s.lset = sel.inLimbo[i].lset()
+			}
+			dst = append(dst, s)
+		}
 		sel.taken += n
-		return append(dst, sel.ready[sel.taken-n:sel.taken]...), nil
+		return dst, nil
 	}
 	if len(sel.catalogs) == 0 {
 		sel.release()
@@ -152,6 +162,8 @@ func (sel *Selection) appendRetired(dst []Series, most int) ([]Series, error) {
 func (l *lists) clearReady() {
 	clear(l.ready)
 	l.ready = l.ready[:0]
+	clear(l.inLimbo)
+	l.inLimbo = l.inLimbo[:0]
 	l.taken = 0
 }
 
@@ -186,7 +198,9 @@ func (sel *Selection) Bytes() int64 {
 	if sel.lists == nil {
 		return 0
 	}
-	return int64(len(sel.live.hits)*int(unsafe.Sizeof(index.Hit{})) + len(sel.ready)*int(unsafe.Sizeof(Series{})) + sel.given.bytes() + sel.classes.bytes)
+	bytes := len(sel.live.hits) * int(unsafe.Sizeof(index.Hit{}))
+	bytes += len(sel.ready)*int(unsafe.Sizeof(Series{})) + len(sel.inLimbo)*int(unsafe.Sizeof(new(retiree)))
+	return int64(bytes + sel.given.bytes() + sel.classes.bytes)
 }
 
 // begin lists the series that are in memory, and finds the catalogs that hold the others. If that leaves trials pending, it
@@ -268,12 +282,13 @@ func (sel *Selection) listLimbo() {
 			continue
 		}
 		if r.span().Overlaps(sel.mint, sel.maxt) {
-			e := r.entry()
+			life := r.span()
 			view.Classes(&hits[k], &classes)
 			if r.choice != nil {
-				e.Range = pairs.WithDelayedEnd(e.Range)
+				life = pairs.WithDelayedEnd(life)
 			}
-			sel.add(Series{ID: ID{key: r.key}, lset: e.Labels, class: classes[0]}, e.Range, e.Place, sel.listedUntil)
+			sel.inLimbo = append(sel.inLimbo, r)
+			sel.add(Series{ID: ID{key: r.key}, class: classes[0]}, life, r.place(), sel.listedUntil)
 		}
 	}
 	sel.picked.hits = hits

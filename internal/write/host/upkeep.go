@@ -168,7 +168,7 @@ func (h *Host) checkpointLocked(s *slot) error {
 		return errNotNow
 	}
 	var cp *store.Checkpoint
-	err := h.inTurn(h.capturing, func() (err error) {
+	err := h.inCapturingTurn(sh, func() (err error) {
 		cp, err = sh.Checkpoint()
 		return err
 	})
@@ -192,6 +192,16 @@ func (h *Host) checkpointLocked(s *slot) error {
 		h.checkpointLog.Do(func() { h.cfg.Logger.Error("cannot checkpoint a shard", "shard", s.id, "err", err) })
 	}
 	return err
+}
+
+// inCapturingTurn lets shards with many retired series write their checkpoints only one at a time. A catalog and its index take
+// several times the memory of those series, and a runaway's series retire on all its shards at once.
+func (h *Host) inCapturingTurn(sh *store.Shard, f func() error) error {
+	const retiredPart = 64 // of the memory, for all turns together
+	if h.cfg.Memory == 0 || sh.Usage().Retired <= h.cfg.Memory/retiredPart/int64(cap(h.capturing)) {
+		return h.inTurn(h.capturing, f)
+	}
+	return h.inTurn(h.cataloging, func() error { return h.inTurn(h.capturing, f) })
 }
 
 // inTurn runs f once it has one of the turns.

@@ -95,7 +95,7 @@ func (p *part) adoptLocked(in span, sc *scratch, between func() error) error {
 	defer a.charge(0)
 	var picked store.Picked
 	for {
-		a.charge(p.bytesLocked() + int64(tight.Bytes(a.live)))
+		a.charge(p.bytesLocked() + int64(tight.Bytes(a.live)) + selection.Bytes())
 		err := selection.Pick(&picked, longBatch)
 		switch {
 		case errors.Is(err, store.ErrUnfinished):
