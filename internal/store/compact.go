@@ -121,7 +121,8 @@ func (s *Store) pickLocalMerge(files []*shardfile.File, floor int64) []*shardfil
 	if keep := s.tier.LocalRetention(); keep > 0 {
 		span = min(span, float64(keep.Milliseconds())/localShare)
 	}
-	return shardfile.PickMerge(files, span, s.fileBudget(), func(f *shardfile.File) bool { return !f.Remote() })
+	limits := shardfile.Limits{Span: span, Memory: s.mergeMemory(len(files))}
+	return shardfile.PickMerge(files, limits, s.fileBudget(), func(f *shardfile.File) bool { return !f.Remote() })
 }
 
 func (sh *Shard) merge(inputs []*shardfile.File, floor int64, dense bool) error {

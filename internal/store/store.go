@@ -52,6 +52,8 @@ type Options struct {
 	CacheBytes int64
 	// MaxOffloadBytes is the memory through which files may leave a disk that has no room to spare. 0 is 1 GiB.
 	MaxOffloadBytes int64
+	// MaxMergeBytes is the memory that one merge may take for the retired series of its files. 0 is no limit.
+	MaxMergeBytes int64
 	// Waiting, if set, is called when a read begins to wait for the bucket, and done when it goes on.
 	Waiting func() (done func())
 	// SyncDir stands in for wire.SyncDir where the folders of shards are opened and dropped. It is for tests.
@@ -83,6 +85,7 @@ type Store struct {
 
 	denseAfter               time.Duration
 	maxMetadata, maxMappings int64
+	maxMerge                 int64
 	shards                   atomic.Int64 // len(open)
 	exemplarBudget           *exemplars.Budget
 	findings                 findings
@@ -111,7 +114,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		buffers:      sync.Pool{New: func() any { return new([2][]byte) }},
 		compactions:  make(chore, compactors), scrubs: make(chore, 1),
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
-		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64),
+		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64), maxMerge: cmp.Or(opts.MaxMergeBytes, math.MaxInt64),
 	}
 	s.labelSeed = maphash.MakeSeed()
 	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)

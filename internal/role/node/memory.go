@@ -17,10 +17,10 @@ func summaryBudget(memory, held int64) int64 {
 	return max(min(65-held/percent, 40)*percent, memory/32)
 }
 
-// queryBudget is what queries may hold side by side. Beyond it they take turns, and all together may then count three times as much.
-// A wide query takes about a third more than it counts, so this is a quarter of what is left.
+// queryBudget is what queries may hold side by side. Beyond it they take turns, and one may have twice as much. That is the usual
+// eighth of the memory until series and summaries pass 65%. A wide query takes about a third more than it counts.
 func queryBudget(memory, held, summaries int64) int64 {
-	return max((memory/100*92-held-summaries)/4, memory/64)
+	return max((memory/100*90-held-summaries)/4, memory/64)
 }
 
 // heapMeter tells the series limit how much of the heap is neither summaries' nor queries'.

@@ -152,7 +152,8 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config, heap *heapM
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxOffloadBytes: p.Memory / 4, MaxMappings: maxMappings(),
-		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache, Waiting: sched.Process().Lend,
+		MaxMergeBytes: p.Memory / 16,
+		Logger:        p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache, Waiting: sched.Process().Lend,
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})
 	if err != nil {

@@ -20,6 +20,10 @@ func Merge(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) e
 	return NewWriter(out).merge(ctx, inputs, floor)
 }
 
+// MergeMemory is about the memory that merging s takes. Samples pass through, but each retired series is held with all its labels
+// until the end. That is 4 times what it takes in the catalog if its labels are its own, and 20 times if they are a pod's.
+func (s *Segment) MergeMemory() int64 { return 16 * s.catalogBytes }
+
 // MergeDense is Merge into a file that is Dense.
 func MergeDense(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) error {
 	w := NewWriter(out)

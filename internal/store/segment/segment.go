@@ -46,6 +46,7 @@ type Segment struct {
 
 	data           []byte
 	records, pages table
+	catalogBytes   int64 // about
 	labels         labelIndex
 	totals         totalsSection
 	remote         *remote  // nil unless it is a stub
@@ -116,6 +117,9 @@ func (s *Segment) readFooter() (err error) {
 	}
 	if got := header[len(magic)]; got < oldest || got > version {
 		return fmt.Errorf("%w %d (this release reads %d to %d)", wire.ErrVersion, got, oldest, version)
+	}
+	if n := s.pages.len(); n > 1 { // The pages are neighbours. Damage to their offsets only spoils this estimate.
+		s.catalogBytes = int64(min(max(s.pages.offset(n-1)-s.pages.offset(0), 0), len(s.data)))
 	}
 	return s.readSections(sections)
 }

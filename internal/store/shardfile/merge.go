@@ -26,15 +26,21 @@ func MergeSpan(files []*File, floor int64) float64 {
 	return span
 }
 
+// Limits bounds one merge.
+type Limits struct {
+	Span   float64 // see MergeSpan
+	Memory int64   // the sum of the files' MergeMemory
+}
+
 // PickMerge returns the neighbouring files to merge next, if any, among those that are eligible.
-func PickMerge(files []*File, maxSpan float64, budget int, eligible func(*File) bool) []*File {
+func PickMerge(files []*File, limits Limits, budget int, eligible func(*File) bool) []*File {
 	var candidates []int
 	for i, first := range files {
 		if !eligible(first) {
 			continue
 		}
 		candidates = append(candidates, i)
-		if run := LongestRun(files[i:], maxSpan, func(f *File) bool { return f.Level == first.Level && eligible(f) }); len(run) >= fanIn {
+		if run := LongestRun(files[i:], limits, func(f *File) bool { return f.Level == first.Level && eligible(f) }); len(run) >= fanIn {
 			return run
 		}
 	}
@@ -44,7 +50,9 @@ func PickMerge(files []*File, maxSpan float64, budget int, eligible func(*File) 
 	var best []*File
 	least := int64(MaxBytes)
 	for _, i := range candidates[:len(candidates)-budget/2] {
-		if size := files[i].WholeSize() + files[i+1].WholeSize(); size < least && eligible(files[i+1]) {
+		size := files[i].WholeSize() + files[i+1].WholeSize()
+		fits := files[i].MergeMemory()+files[i+1].MergeMemory() <= limits.Memory
+		if size < least && fits && eligible(files[i+1]) {
 			best, least = files[i:i+2], size
 		}
 	}
@@ -52,13 +60,15 @@ func PickMerge(files []*File, maxSpan float64, budget int, eligible func(*File) 
 }
 
 // LongestRun returns the longest prefix of files that belong, and are within the limits of one merge.
-func LongestRun(files []*File, maxSpan float64, belongs func(*File) bool) []*File {
+func LongestRun(files []*File, limits Limits, belongs func(*File) bool) []*File {
 	first := files[0].Newest()
 	last := files[0].Newest()
-	size := int64(0)
+	var size, memory int64
 	for n, f := range files {
 		first, last, size = min(first, f.Newest()), max(last, f.Newest()), size+f.WholeSize()
-		if n == maxFanIn || !belongs(f) || size > MaxBytes || float64(last)-float64(first) > maxSpan {
+		memory += f.MergeMemory()
+		isTooLarge := size > MaxBytes || memory > limits.Memory || float64(last)-float64(first) > limits.Span
+		if n == maxFanIn || !belongs(f) || isTooLarge {
 			return files[:n]
 		}
 	}

@@ -78,7 +78,7 @@ func (a *allowance) grow(n int64) error {
 	own := a.used.Add(n)
 	all := a.memory.used.Add(n)
 	tenants := a.tenant.used.Add(n)
-	if most := min(a.memory.limit/2, limit/2*3); own > most {
+	if most := min(a.memory.limit/2, 2*limit); own > most {
 		return fault.Limit("the query needs more than %d MiB on one node; %w", most>>20, errTooLarge)
 	}
 	if all > a.memory.peak.Load() {

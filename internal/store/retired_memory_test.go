@@ -1,0 +1,76 @@
+package store_test
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+)
+
+// retireRunaway writes series that each have a text of their own, and retires them.
+func retireRunaway(sh *storetest.Shard, from, to, textBytes int) {
+	sh.Write(func(b *batch.Builder) {
+		for i := from; i < to; i++ {
+			lset := labels.FromStrings("__name__", "m", "job", "api", "query", fmt.Sprintf("%0*d", textBytes, i))
+			b.Float(b.Define(lset), time.Now().UnixMilli(), 1)
+		}
+	})
+	sh.RetireAll()
+}
+
+// It is not parallel, since it weighs the process' heap.
+func TestASelectionOfSeriesThatJustRetiredCountsWhatItHolds(t *testing.T) {
+	const series = 20_000
+	sh := storetest.New(t)
+	retireRunaway(sh, 0, series, 1000)
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}
+	begin := func() *store.Selection {
+		sel := sh.Selection(ms, math.MinInt64, math.MaxInt64)
+		first, err := sel.Next(nil, 1)
+		require.NoError(t, err)
+		require.Len(t, first[0].Labels().Get("query"), 1000)
+		return sel
+	}
+	builtTheIndex := begin()
+	before := liveHeap()
+	sel := begin()
+	require.Less(t, liveHeap()-before, 2.5*float64(sel.Bytes()))
+	require.Equal(t, series-1, sel.Left())
+	runtime.KeepAlive(builtTheIndex)
+}
+
+func TestFilesMergeOnlyWhileTheirRetiredSeriesFitInMemory(t *testing.T) {
+	const files, perFile = 48, 600 // Over 60 kB of a catalog count, and 48 files are over a shard's budget.
+	for _, c := range []struct {
+		memory, mappings int64
+		least, most      int64
+	}{
+		{memory: 1 << 30, least: 1, most: 6},
+		{memory: 9 << 19, least: files / 5, most: files/4 + 3},
+		{memory: 1 << 19, least: files, most: files},
+		{memory: 1 << 19, mappings: 60, least: 1, most: 40},
+	} {
+		s, err := store.Open(t.TempDir(), store.Options{MaxMergeBytes: c.memory, MaxMappings: c.mappings})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, s.Close()) })
+		sh := storetest.Open(t, s, 0)
+		for i := range files {
+			retireRunaway(sh, i*perFile, (i+1)*perFile, 100)
+			sh.Flush()
+			require.NoError(t, sh.Compact())
+		}
+		require.GreaterOrEqual(t, sh.Usage().Files, c.least, "%+v", c)
+		require.LessOrEqual(t, sh.Usage().Files, c.most, "%+v", c)
+		all, err := sh.Selection(nil, math.MinInt64, math.MaxInt64).Next(nil, math.MaxInt32)
+		require.NoError(t, err)
+		require.Len(t, all, files*perFile)
+	}
+}
