@@ -10,11 +10,13 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -32,7 +34,11 @@ type flood struct {
 	ends     bool // each series has its stale marker at once
 	queries  bool // wide queries run meanwhile, and ask for summaries
 	restarts bool // one node is killed after two thirds of the time
-	small    bool // one node has half the memory of the others
+	buckets  int  // each sample is a native histogram with so many
+	otlp     bool // each write is one of OTLP
+	// scraped series are written again and again. Every 20 s of the second half, all are replaced, as in a rollout.
+	scraped int
+	small   bool // one node has half the memory of the others
 }
 
 func lone(i int) labels.Labels {
@@ -49,12 +55,16 @@ func withText(i, length int) labels.Labels {
 
 func floods() map[string]flood {
 	return map[string]flood{
-		"siblings":       {labelsOf: sibling},
-		"longest labels": {labelsOf: func(i int) labels.Labels { return withText(i, 4000) }, perWrite: 500},
-		"churn":          {labelsOf: func(i int) labels.Labels { return withText(i, 400) }, ends: true},
-		"all at once":    {labelsOf: func(i int) labels.Labels { return withText(i, 100) }, ends: true, queries: true, restarts: true},
-		"queries":        {labelsOf: lone, queries: true},
-		"a smaller node": {labelsOf: func(i int) labels.Labels { return withText(i, 400) }, small: true},
+		"siblings":             {labelsOf: sibling},
+		"longest labels":       {labelsOf: func(i int) labels.Labels { return withText(i, 4000) }, perWrite: 500},
+		"churn":                {labelsOf: func(i int) labels.Labels { return withText(i, 400) }, ends: true},
+		"all at once":          {labelsOf: func(i int) labels.Labels { return withText(i, 100) }, ends: true, queries: true, restarts: true},
+		"a full node restarts": {labelsOf: lone, restarts: true},
+		"native histograms":    {labelsOf: lone, buckets: 100, perWrite: 500},
+		"OTLP":                 {labelsOf: lone, otlp: true},
+		"rollouts":             {labelsOf: sibling, scraped: 1_000_000, queries: true},
+		"queries":              {labelsOf: lone, queries: true},
+		"a smaller node":       {labelsOf: func(i int) labels.Labels { return withText(i, 400) }, small: true},
 		"names and jobs": {labelsOf: func(i int) labels.Labels {
 			return labels.FromStrings("__name__", fmt.Sprint("flood", i), "job", strconv.Itoa(i))
 		}},
@@ -99,12 +109,19 @@ func (f flood) run(b *testing.B) {
 		client.Acked = new(rig.Record) // One record would keep every series.
 		return client.TryWrite(series...).Code
 	}
+	writeFlood := write
+	if f.otlp {
+		writeFlood = func(series []promql.Series) int {
+			return c.Send(http.MethodPost, "/api/v1/otlp/v1/metrics", asOTLP(series), "Content-Type", "application/json").Code
+		}
+	}
+	began := time.Now()
 	var sent, steadyLost, answered atomic.Int64
 	for range 4 {
 		running.Go(func() {
 			for ctx.Err() == nil {
-				series := f.next(&sent)
-				for write(series) == http.StatusServiceUnavailable && ctx.Err() == nil {
+				series := f.next(&sent, time.Since(began))
+				for writeFlood(series) == http.StatusServiceUnavailable && ctx.Err() == nil {
 					time.Sleep(100 * time.Millisecond)
 				}
 			}
@@ -172,7 +189,7 @@ func (f flood) run(b *testing.B) {
 }
 
 // next returns the series of one write.
-func (f flood) next(sent *atomic.Int64) (series []promql.Series) {
+func (f flood) next(sent *atomic.Int64, passed time.Duration) (series []promql.Series) {
 	n := 2000
 	if f.perWrite > 0 {
 		n = f.perWrite
@@ -182,10 +199,36 @@ func (f flood) next(sent *atomic.Int64) (series []promql.Series) {
 	if f.ends {
 		points = append(points, promql.FPoint{T: now + 1000, F: math.Float64frombits(value.StaleNaN)})
 	}
-	for i := end - n; i < end; i++ {
-		series = append(series, promql.Series{Metric: f.labelsOf(i), Floats: points})
+	var histograms []promql.HPoint
+	if f.buckets > 0 {
+		h := &histogram.FloatHistogram{PositiveSpans: []histogram.Span{{Length: uint32(f.buckets)}}}
+		for i := range f.buckets {
+			h.PositiveBuckets = append(h.PositiveBuckets, float64(1+i*i%97))
+			h.Count += h.PositiveBuckets[i]
+		}
+		points, histograms = nil, []promql.HPoint{{T: now, H: h}}
+	}
+	first := end - n
+	if f.scraped > 0 {
+		rollouts := max(passed-*floodFor/2+20*time.Second, 0) / (20 * time.Second)
+		first = first%f.scraped + int(rollouts)*f.scraped
+	}
+	for i := first; i < first+n; i++ {
+		series = append(series, promql.Series{Metric: f.labelsOf(i), Floats: points, Histograms: histograms})
 	}
 	return series
+}
+
+// asOTLP makes each series the counter of a process of its own.
+func asOTLP(series []promql.Series) string {
+	var resources []string
+	for _, s := range series {
+		resources = append(resources, fmt.Sprintf(`{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"bad"}},
+			{"key":"service.instance.id","value":{"stringValue":%q}}]},"scopeMetrics":[{"metrics":[{"name":"flood","sum":{"isMonotonic":true,
+			"aggregationTemporality":2,"dataPoints":[{"startTimeUnixNano":"%d000000","timeUnixNano":"%d000000","asInt":"1"}]}}]}]}`,
+			s.Metric.Get("instance"), s.Floats[0].T-1000, s.Floats[0].T))
+	}
+	return `{"resourceMetrics":[` + strings.Join(resources, ",") + "]}"
 }
 
 func anonymousBytes(b *testing.B, pid int) float64 {

@@ -74,3 +74,20 @@ func TestFilesMergeOnlyWhileTheirRetiredSeriesFitInMemory(t *testing.T) {
 		require.Len(t, all, files*perFile)
 	}
 }
+
+func TestAQuietShardLetsGoOfTheLabelsOfAnotherShardsRunaway(t *testing.T) {
+	const series, textBytes = 20_000, 1000
+	s := storetest.NewStore(t)
+	quiet, busy := storetest.Open(t, s, 0), storetest.Open(t, s, 1)
+	up := labels.FromStrings("__name__", "up", "job", "api")
+	quiet.Append(up, time.Now().UnixMilli(), 1)
+	retireRunaway(busy, 0, series, textBytes)
+	busy.Flush()
+	before := liveHeap()
+	quiet.FollowDictionary()
+	require.Greater(t, before-liveHeap(), 0.9*series*textBytes)
+	all, err := quiet.Selection(nil, math.MinInt64, math.MaxInt64).Next(nil, 10)
+	require.NoError(t, err)
+	require.Len(t, all, 1)
+	require.Equal(t, up, all[0].Labels())
+}

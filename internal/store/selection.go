@@ -275,6 +275,8 @@ func (sel *Selection) listLimbo() {
 	hits, series := x.Select(sel.picked.hits[:0], sel.ms, x, &sel.trials)
 	view := x.View(x)
 	sel.classify(&x.Metric, &view, x, series, true)
+	sel.ready = slices.Grow(sel.ready, len(hits))
+	sel.inLimbo = slices.Grow(sel.inLimbo, len(hits))
 	var classes [lane.Count]uint32
 	for k := range hits {
 		r := sel.sh.retireeIn(x, hits[k].Strip)

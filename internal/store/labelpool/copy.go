@@ -39,6 +39,7 @@ func (p *Pool) Renew(d *Dictionary) *Copier {
 	if old.Uses(d) {
 		c.samePairs = true
 		p.pairs = old.pairs
+		p.token = old.token
 		p.brought = old.brought
 		p.told.added = old.told.added - old.told.freed // The Dictionary has counted the sets that stay.
 	}

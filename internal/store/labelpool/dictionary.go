@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/zeebo/xxh3"
 )
@@ -13,6 +14,7 @@ import (
 // each would otherwise keep the pod's name, its uid and its containers' ids. It only grows, and is safe for concurrent use.
 type Dictionary struct {
 	seed    uint64
+	token   *token
 	stripes [1 << stripeBits]stripe
 	chunks  atomic.Pointer[chunks]
 
@@ -24,6 +26,9 @@ type Dictionary struct {
 	replaces      bool         // an earlier one
 	joined, freed atomic.Int64 // sets of labels, as far as their pools have told
 }
+
+// A token lives as long as a Dictionary's pairs do, since each Text of them has it. The runtime would pack a smaller one with other objects.
+type token [16]byte
 
 // chunks holds pairs as wire.AppendLabels writes them. A pair's offset is the number of its chunk and its place in that.
 type chunks [][]byte
@@ -55,7 +60,7 @@ const (
 
 // NewDictionary returns an empty one.
 func NewDictionary() *Dictionary {
-	d := &Dictionary{seed: rand.Uint64()}
+	d := &Dictionary{token: new(token), seed: rand.Uint64()}
 	d.chunks.Store(new(chunks))
 	return d
 }
@@ -140,17 +145,23 @@ func (d *Dictionary) isWasteful() bool {
 // Dictionaries has the Dictionary that a node's pools should use. An earlier one is garbage once they have all been renewed.
 // The zero value is ready, and it is safe for concurrent use.
 type Dictionaries struct {
-	mu      sync.Mutex
-	current *Dictionary
+	mu       sync.Mutex
+	current  *Dictionary
+	previous weak.Pointer[token] // of the Dictionary before
 }
 
-// Current returns the Dictionary for a new Pool. It begins another when the last holds much that no series has.
+// Current returns the Dictionary for a new Pool. It begins another when the last holds much that no series has, but never a
+// third. Retired series keep their Dictionary until a checkpoint, so a runaway that retires in waves would be copied with each wave.
 func (ds *Dictionaries) Current() *Dictionary {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
-	if last := ds.current; last == nil || last.isWasteful() {
+	switch last := ds.current; {
+	case last == nil:
 		ds.current = NewDictionary()
-		ds.current.replaces = last != nil
+	case last.isWasteful() && ds.previous.Value() == nil:
+		ds.previous = weak.Make(last.token)
+		ds.current = NewDictionary()
+		ds.current.replaces = true
 	}
 	return ds.current
 }

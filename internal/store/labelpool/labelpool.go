@@ -128,6 +128,7 @@ func (p *Pool) intern(item []byte, isCopy bool) int {
 	p.brought += size
 	if at>>chunkBits >= len(p.pairs) {
 		p.pairs = *p.dictionary.chunks.Load()
+		p.token = p.dictionary.token
 	}
 	return at
 }

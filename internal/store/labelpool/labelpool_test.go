@@ -3,6 +3,7 @@ package labelpool
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -125,6 +126,7 @@ func TestADictionaryIsReplacedOnlyWhenMuchOfItIsUnused(t *testing.T) {
 	keep := func(n int) (replaced bool) {
 		refs = refs[len(refs)-n:]
 		p.SetLive(n)
+		runtime.GC() // It frees the Dictionary before.
 		d := ds.Current()
 		replaced = !p.Uses(d)
 		c := p.Renew(d)
@@ -142,6 +144,27 @@ func TestADictionaryIsReplacedOnlyWhenMuchOfItIsUnused(t *testing.T) {
 	require.NotZero(t, long)
 	require.True(t, keep(15_000), "one that had most of the bytes has gone")
 	require.Less(t, p.Bytes(), 500_000)
+}
+
+func TestNoThirdDictionaryBeginsWhileTheFirstIsRead(t *testing.T) {
+	var ds Dictionaries
+	p := New(ds.Current())
+	churn := func() (retired Text) {
+		for i := range 30_000 {
+			p.Add(encode("id", fmt.Sprint(i)))
+		}
+		p.SetLive(0)
+		return p.Text
+	}
+	retired := churn()
+	require.False(t, p.Uses(ds.Current()))
+	p.Renew(ds.Current())
+	churn()
+	runtime.GC()
+	require.True(t, p.Uses(ds.Current()))
+	runtime.KeepAlive(retired)
+	runtime.GC()
+	require.False(t, p.Uses(ds.Current()))
 }
 
 func FuzzRestore(f *testing.F) {

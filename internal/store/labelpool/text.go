@@ -19,6 +19,7 @@ type Ref struct {
 // Text holds labels. It only grows, so a copy of it may be read while its Pool changes.
 type Text struct {
 	pairs chunks // of a Dictionary
+	token *token // likewise
 	// Sets has bases and variants, which are made of uvarints. A base is a count, and the offsets of so many pairs. A variant
 	// is a count, and so many times a position in the base with the offset of the pair that takes it. Positions ascend.
 	Sets []byte

@@ -90,6 +90,7 @@ func (h *Host) runReviews() {
 		began := time.Now()
 		h.series.review(h.slots.held())
 		took = time.Since(began)
+		h.freeOldDictionary()
 	}
 }
 

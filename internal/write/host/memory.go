@@ -100,3 +100,14 @@ func (h *Host) followMemory(usage store.Usage) {
 		h.unmapFiles(tightCollectEvery)
 	}
 }
+
+// freeOldDictionary does at once what the shards' next sweeps would do over minutes. That holds up writes, so it is only for a
+// node whose limit the old labels could lower.
+func (h *Host) freeOldDictionary() {
+	if h.HeldMemory() <= h.cfg.Memory/3 {
+		return
+	}
+	for _, sh := range h.slots.held() {
+		sh.FollowDictionary()
+	}
+}
