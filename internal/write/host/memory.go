@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,17 +19,20 @@ const (
 	textCopies = 2
 	// A node that is tight collects this often, or it would not learn for minutes that memory has been freed.
 	tightCollectEvery = 5 * time.Second
+	// A wave of retired series takes this part of the memory, at about retireeBytes each, and has at least leastWave.
+	wavePart, retireeBytes, leastWave = 128, 150, 16_384
 )
 
 // memoryMeter keeps the series limit in step with the node's memory. Measuring takes no shard's lock, and visits no series.
 type memoryMeter struct {
-	heap   func() (bytes int64, isNew bool) // see Config.Heap
-	slots  *slots
-	dueAt  atomic.Int64 // the resident weight at which to measure again
-	held   atomic.Int64 // see quota.Memory.Held
-	tight  atomic.Bool
-	mu     sync.Mutex // taken before seriesLimit.mu
-	memory quota.Memory
+	heap    func() (bytes int64, isNew bool) // see Config.Heap
+	slots   *slots
+	dueAt   atomic.Int64 // the resident weight at which to measure again
+	held    atomic.Int64 // see quota.Memory.Held
+	tight   atomic.Bool
+	retired atomic.Int64 // bytes, as in store.Usage
+	mu      sync.Mutex   // taken before seriesLimit.mu
+	memory  quota.Memory
 }
 
 // measureIfGrown is for a write with new series. It does not wait for another write's measuring.
@@ -49,6 +53,7 @@ func (l *seriesLimit) measure(usage store.Usage) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.retired.Store(usage.Retired)
 	m.memory.Flushable = usage.Unflushed + usage.Scattered + usage.Retired
 	l.measureLocked()
 }
@@ -83,6 +88,19 @@ func (l *seriesLimit) measureLocked() {
 }
 
 func (l *seriesLimit) isTight() bool { return l.meter != nil && l.meter.tight.Load() }
+
+// wave returns how many ended series a node that is short of room may retire now: none while the last wave waits for its checkpoint.
+// Until then a retired series takes about twice the memory of a live one, so retiring a whole runaway at once could overrun the node.
+func (h *Host) wave() int {
+	if h.series.meter == nil || h.series.cullEvery.Load() == 0 {
+		return math.MaxInt
+	}
+	series := max(h.cfg.Memory/wavePart/retireeBytes, leastWave)
+	if h.series.meter.retired.Load() >= series*retireeBytes {
+		return 0
+	}
+	return int(series)
+}
 
 // HeldMemory returns the bytes that the shards and their writes take.
 func (h *Host) HeldMemory() int64 {

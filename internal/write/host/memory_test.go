@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/store"
 )
 
 // refusedIn sends an entry until it commits, and returns how many of its samples are refused.
@@ -55,4 +57,18 @@ func TestANodeAtItsCeilingGetsNoNewSeriesFromAnyPrimary(t *testing.T) {
 		full.Store(cluster.ID(""))
 		r.eventually("a new series gets in", func() bool { return !refusesOneMore() })
 	}
+}
+
+func TestAFullNodeRetiresNoMoreUntilTheLastWaveIsInFiles(t *testing.T) {
+	h := &Host{cfg: Config{Memory: 4 << 30}}
+	h.series.meter = new(memoryMeter)
+	require.Equal(t, math.MaxInt, h.wave(), "the node has room")
+
+	h.series.cullEvery.Store(int64(store.PackedEvery))
+	wave := int64(h.wave())
+	require.InEpsilon(t, h.cfg.Memory/wavePart, wave*retireeBytes, 0.01)
+	h.series.meter.retired.Store(wave * retireeBytes)
+	require.Zero(t, h.wave())
+	h.series.meter.retired.Store(wave * retireeBytes / 2)
+	require.EqualValues(t, wave, h.wave())
 }

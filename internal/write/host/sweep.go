@@ -37,6 +37,7 @@ type sweeper struct {
 	horizonAt time.Duration // when this node last looked for files that may leave the disk
 
 	searchedAt time.Duration
+	waits      bool           // for the node's next wave
 	ended      []batch.Ending // what that search found
 	sizes      [3]int64       // the shard's live series at its last sweeps, the oldest first
 }
@@ -95,7 +96,7 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.D
 // is short of room searches every cullEvery. On any other that is 0, and series with stale markers only give way to new ones, as
 // in a rollout. Those of targets that are down stay, since their return would cost more than they do.
 func (s *sweeper) search(sh *store.Shard, cullEvery, now time.Duration) (confirmed []batch.Ending) {
-	if now-s.searchedAt < cmp.Or(cullEvery, store.EndedEvery) {
+	if s.waits || now-s.searchedAt < cmp.Or(cullEvery, store.EndedEvery) {
 		return nil
 	}
 	s.searchedAt = now
@@ -136,6 +137,7 @@ func (h *Host) sweep() {
 		}
 	}
 	var entries batch.Frame
+	wave := h.wave()
 	now, cullEvery, nodes := h.now(), time.Duration(h.series.cullEvery.Load()), m.CountLive(cluster.Node)
 	for _, s := range h.led() {
 		if sh := s.held.Load(); sh != nil && s.sweeper.watching {
@@ -143,7 +145,12 @@ func (h *Host) sweep() {
 			if leapt || (m.Floor > sh.Floor() && h.cramped(s.id)) {
 				s.sweeper.hurry(now, every)
 			}
+			s.sweeper.waits = wave == 0
 			u := s.sweeper.due(sh, m.Floor, cullEvery, now, every, s.phase())
+			if u != nil {
+				u.Ended = u.Ended[:min(len(u.Ended), wave)] // The next search finds the rest again.
+				wave -= len(u.Ended)
+			}
 			// No later primary can raise it again, since its view is in a map that has been rewound too.
 			if m.Rewinds > 0 && sh.Floor() > m.Clock {
 				u = cmp.Or(u, new(batch.Upkeep))

@@ -109,6 +109,9 @@ func (h *Host) scattered() map[*slot]bool {
 	if isTight {
 		allowed /= 4
 	}
+	if h.wave() == 0 {
+		allowed = 0
+	}
 	for _, s := range h.slots.all() {
 		if sh := s.held.Load(); sh != nil {
 			usage := sh.Usage()
