@@ -31,9 +31,17 @@ type collector struct {
 	consumers chan struct{} // one for each scrape that it is trying to send
 	isTaken   func() bool   // whether a write would succeed now
 	loads     [][]promql.FPoint
-	// mayHoldBack lets a page begin at any time while its load lasts. After a silence, a rule whose window is shorter than the
-	// scrape interval takes its series to lack samples, and holds its pending alerts back.
+	delays    []delay // guarded by the world's lock
+	// mayHoldBack lets an alert stay pending while its load lasts and some scrape has not come, as docs/rules.md allows.
 	mayHoldBack bool
+}
+
+// delay is the time from a scrape until it was stored.
+type delay struct{ from, to int64 }
+
+// lacksScrape reports whether some scrape from before a time had not been stored by then.
+func (c *collector) lacksScrape(at int64) bool {
+	return slices.ContainsFunc(c.delays, func(d delay) bool { return d.from <= at && at < d.to })
 }
 
 func (c *collector) run(r *rand.Rand, length time.Duration) {
@@ -60,6 +68,7 @@ func (c *collector) run(r *rand.Rand, length time.Duration) {
 				time.Sleep(time.Duration(jitter * float64(pause)))
 			}
 			_, _ = c.store(scrape...) // No time is sent twice.
+			c.locked(func() { c.delays = append(c.delays, delay{scrape[0].Floats[0].T, time.Now().UnixMilli()}) })
 		})
 	}
 }
@@ -104,7 +113,7 @@ func (c *collector) wrongPages(rule *ruleset.Rule, from, until int64) (falsely, 
 				continue
 			}
 			dueBy := at
-			for c.mayHoldBack && dueBy < until && c.heldFor(pod, dueBy+1000) > held {
+			for c.mayHoldBack && c.lacksScrape(dueBy) && c.heldFor(pod, dueBy+1000) > held {
 				dueBy += 1000
 			}
 			isSent := false
