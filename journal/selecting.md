@@ -117,4 +117,4 @@ Of what is left, sorting the leaves for `topk`'s ties is 18% of the gateway's pa
 
 **A small side narrows the large one** by plain matchers, so it needs no new message. `load * on (node) … info{pod="p"}` reads one series of `load`, among 1,500 or 15,000. Copying equalities from one side to the other
 would not have helped there, and the keys cover that case. A cached result would be wrong once a new key appears, so a narrowed query is not cached, and is chosen only if all its steps cost less than a refresh.
-The first query of a shape reads everything, to learn the sizes. It loses [some annotations](bugs/narrowed-join-lacks-notes.md).
+The first query of a shape reads everything, to learn the sizes. Only [a side that can raise no warning](bugs/narrowed-join-lacks-notes.md) is narrowed.

@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
@@ -46,7 +44,8 @@ func TestASmallSideNarrowsALargeOne(t *testing.T) {
 		`sum by (pod) (load * on (node) group_left (pod) info{pod=%q})`:      true,
 		`load and on (node) info{pod=%q}`:                                    true,
 		`info{pod=%q} unless on (node) load`:                                 true,
-		`info{pod=%q} * on (node) group_left () max by (node) (load)`:        true,
+		`info{pod=%q} * on (node) group_left () count by (node) (load)`:      true,
+		`info{pod=%q} * on (node) group_left () max by (node) (load)`:        false, // It would note a histogram.
 		`max_over_time((load and on (node) info{pod=%q} offset 1m)[2m:20s])`: true,
 		`info{pod=%q} * on (node) group_left () load`:                        false, // A node has two loads.
 		`load unless on (node) info{pod=%q}`:                                 false,
@@ -82,15 +81,33 @@ func TestAJoinWithOnePodReadsTheSameInAFleetTenTimesAsLarge(t *testing.T) {
 	}
 }
 
-func TestKnownANarrowedJoinLacksTheNotesOfSeriesThatMatchNothing(t *testing.T) {
-	g := nodesWorld(t, 2000).gateway(engine.Config{})
-	req := engine.Request{Query: `rate(load[5m]) and on (node) info{pod="none"}`, End: noon}
-	require.NotEmpty(t, g.check(req).Infos, "load is no counter's name")
-	req.Query = `rate(load[5m]) and on (node) info{pod="other"}`
-	res, err := g.Query(t.Context(), req)
-	require.NoError(t, err)
-	if len(res.Infos) == 0 {
-		err = errors.New("the note about the metric's name is missing")
+func TestAJoinHasTheNotesAndErrorsOfSeriesThatMatchNothing(t *testing.T) {
+	w := nodesWorld(t, 2000)
+	w.load(noon-5*minute, `load{node="mixed"} 1x17 {{count:1 sum:1}}x2`)
+	w.load(noon-5*minute, `twin{node="10.0.7",kind="short"} 1x20`)
+	for large, fails := range map[string]bool{
+		`rate(load[5m])`:               false,
+		`sum_over_time(load[5m])`:      false,
+		`max by (node) (load)`:         false,
+		`load > 3`:                     false,
+		`abs({__name__=~"load|twin"})`: true,
+	} {
+		g := w.gateway(engine.Config{})
+		for _, pod := range []string{"none", "other", "a"} { // The first query learns the sizes.
+			req := engine.Request{Query: fmt.Sprintf(`%s and on (node) info{pod=%q}`, large, pod), End: noon}
+			if fails {
+				_, err := g.Query(t.Context(), req)
+				require.ErrorContains(t, err, "same labelset", req.Query)
+				continue
+			}
+			res := g.check(req)
+			require.NotZero(t, len(res.Infos)+len(res.Warnings), req.Query)
+		}
 	}
-	knownbug.Open(t, "narrowed-join-lacks-notes", err)
+
+	g := w.gateway(engine.Config{})
+	for _, pod := range []string{"none", "other", "a"} {
+		g.check(engine.Request{Query: fmt.Sprintf(`sum by (pod) (load * on (node) group_left (pod) info{pod=%q})`, pod), End: noon})
+		g.check(engine.Request{Query: fmt.Sprintf(`sum by (pod) (rate(load[5m]) * on (node) group_left (pod) info{pod=%q})`, pod), End: noon})
+	}
 }

@@ -79,6 +79,7 @@ func (s *splitter) push(e *parser.Expr, p pushed, in *scope) bool {
 	ch.Sketch = false
 	ch.rests = ch.Op == leaf.Sum
 	vs := s.standIn(&p.inner, ch, in)
+	s.q.Parts[s.q.standIns[vs]].isPushed = true
 	*e, s.q.assumptions = vs, append(s.q.assumptions, assumption{part: s.q.standIns[vs], lacks: p.lacks})
 	return true
 }

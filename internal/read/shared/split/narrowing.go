@@ -42,7 +42,7 @@ func (q *Query) findNarrowings() {
 		}
 		add := func(part, by int, unique bool) {
 			names := slices.DeleteFunc(slices.Clone(m.MatchingLabels), func(name string) bool { return !keepsLabel(q.Parts[part].Leaf, name) })
-			if uses[part] == 1 && len(names) > 0 {
+			if uses[part] == 1 && len(names) > 0 && raisesNothing(q.Parts[part]) {
 				q.Narrowings = append(q.Narrowings, Narrowing{Part: part, By: by, On: m.MatchingLabels, Labels: names, Unique: unique})
 			}
 		}
@@ -59,6 +59,17 @@ func (q *Query) findNarrowings() {
 		}
 		return nil
 	})
+}
+
+// raisesNothing reports whether no series can make a leaf warn or fail. Prometheus evaluates the series that match nothing too, so
+// rate(a[5m]) warns if one of those mixes floats and histograms, and fails if two differ only in their names.
+func raisesNothing(p *Part) bool {
+	e := unparen(p.Expr)
+	if agg, ok := e.(*parser.AggregateExpr); ok && (p.isPushed || agg.Op == parser.COUNT || agg.Op == parser.GROUP) {
+		e = unparen(agg.Expr)
+	}
+	_, isSelector := e.(*parser.VectorSelector)
+	return isSelector
 }
 
 // keepsLabel reports whether each series of a leaf's result comes from stored series that all have its value of a label.

@@ -342,6 +342,8 @@ type Part struct {
 	offset  int64
 	at      *int64
 	margins *margins // only of leaf.Samples
+	// isPushed says that the query has Expr's aggregation further up, so Prometheus applies it only to the series that get there.
+	isPushed bool
 }
 
 // Grids returns, for a query evaluated on root, the times at which the leaf is read and the equally many times at
