@@ -20,19 +20,26 @@ func Factor(text string) string {
 	}
 	factored := []byte(text)
 	for token, expr := range matcherExpressions(text) {
-		switch {
-		case len(expr) > shortList && expr[0] == '(' && isList(expr):
-			expr = expr[1 : len(expr)-1]
-		case wideClasses(expr) > fewClasses:
-			expr = factor(expr)
-		default:
+		quicker := FactorExpression(expr)
+		if quicker == expr {
 			continue
 		}
-		if quoted := strconv.Quote(expr); len(quoted) < len(token.Val) {
+		if quoted := strconv.Quote(quicker); len(quoted) < len(token.Val) {
 			copy(factored[token.Pos:], quoted+strings.Repeat(" ", len(token.Val)-len(quoted)))
 		}
 	}
 	return string(factored)
+}
+
+// FactorExpression returns what Factor puts in the place of one regular expression, if that fits in its quotes.
+func FactorExpression(expr string) string {
+	switch {
+	case len(expr) > shortList && expr[0] == '(' && isList(expr):
+		return expr[1 : len(expr)-1]
+	case wideClasses(expr) > fewClasses:
+		return factor(expr)
+	}
+	return expr
 }
 
 func factor(expr string) string {

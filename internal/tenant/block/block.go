@@ -42,6 +42,7 @@ func (q *Query) respell(expr parser.Expr) parser.Expr {
 	case *parser.ParenExpr:
 		return q.respell(e.Expr)
 	case *parser.VectorSelector:
+		factorAll(e.LabelMatchers)
 		pattern.Respell(e)
 		q.chooseWord(e.LabelMatchers)
 	case *parser.MatrixSelector:
@@ -90,9 +91,19 @@ func asSet(names []string) []string {
 	return slices.Compact(names)
 }
 
+// factorAll factors the regular expressions that the parser has left alone. Whether the parser factors one depends on its quotes.
+func factorAll(matchers []*labels.Matcher) {
+	for i, m := range matchers {
+		if pattern.IsRegexp(m.Type) {
+			matchers[i] = &labels.Matcher{Type: m.Type, Name: m.Name, Value: pattern.FactorExpression(m.Value)}
+		}
+	}
+}
+
+// chooseWord passes over regular expressions, since no client sends a factored one such as (?:a-|b-)[^-]+.
 func (q *Query) chooseWord(matchers []*labels.Matcher) {
 	for _, m := range matchers {
-		if len(m.Value) > len(q.word) {
+		if !pattern.IsRegexp(m.Type) && len(m.Value) > len(q.word) {
 			q.word = m.Value
 		}
 	}

@@ -1,6 +1,8 @@
 package block
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +40,27 @@ func TestAQueryIsBlockedInEachSpellingAndNoOtherIs(t *testing.T) {
 		}
 		for _, text := range c.other {
 			require.False(t, Queries{query}.Has(text), text)
+		}
+	}
+}
+
+// The gateway rewrites such expressions before it parses a query.
+func TestAQueryWithAVariableOfManyChoicesIsBlocked(t *testing.T) {
+	for _, form := range []string{`pod%d-[^-]+`, `host\.example\.%d`, `node-number-%d`} {
+		var choices []string
+		for i := range 300 {
+			choices = append(choices, fmt.Sprintf(form, i))
+		}
+		expr := "(" + strings.Join(choices, "|") + ")"
+		spellings := []string{fmt.Sprintf("m{a=~%q}", expr), "m{a=~`" + expr + "`}"}
+		for _, blocked := range spellings {
+			query, err := Parse(blocked)
+			require.NoError(t, err)
+			stored, err := Parse(query.Text)
+			require.NoError(t, err)
+			for _, text := range spellings {
+				require.True(t, Queries{stored}.Has(text), form)
+			}
 		}
 	}
 }
