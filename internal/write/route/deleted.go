@@ -54,6 +54,8 @@ type receiptPiece struct {
 
 type receipts struct {
 	reading *semaphore.Weighted
+	// taking is held while an offer is saved. Two saves of one receipt would share a temporary file, and one could empty the other's.
+	taking sync.Mutex
 
 	mu      sync.Mutex
 	unsaved []*receipt                      // in no file: their deletions are under way, or the disk has failed

@@ -1,13 +1,18 @@
 package route
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
@@ -147,6 +152,25 @@ func TestAGatewayWitnessesTheDeletionsOfOthers(t *testing.T) {
 	var acked batch.Acked
 	require.NoError(t, acked.Decode(reply))
 	require.Equal(t, []cluster.Position{logged, {}, {}}, acked.Positions)
+}
+
+func TestAReceiptThatIsOfferedTwiceAtOnceIsSavedOnce(t *testing.T) {
+	var logged bytes.Buffer
+	m := &cluster.Map{Cluster: "c", Shards: make([]cluster.Shard, 1)}
+	w := New(Config{Source: fixedMap{m}, DeletionsDir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&logged, nil))})
+	for i := range 30 {
+		offer := fmt.Appendf(nil, `{"receipts":{"%d_A.deletion":{"cluster":"c","pieces":[{"at":{"0":{"epoch":1,"index":%d}}}]}}}`, i+1, i+1)
+		var offers sync.WaitGroup
+		for range 4 {
+			offers.Go(func() {
+				_, err := w.takeReceipts(t.Context(), offer)
+				assert.NoError(t, err)
+			})
+		}
+		offers.Wait()
+	}
+	require.NoError(t, w.Close())
+	require.NotContains(t, logged.String(), "cannot keep a deletion")
 }
 
 func FuzzReceiptOffer(f *testing.F) {

@@ -183,6 +183,8 @@ func (w *Writer) takeReceipts(_ context.Context, body []byte) ([]byte, error) {
 	if w.cfg.Source.Map() == nil {
 		return nil, errNoMap
 	}
+	w.receipts.taking.Lock()
+	defer w.receipts.taking.Unlock()
 	for name, r := range offer.Receipts {
 		until, ok := receiptUntil(name)
 		if !ok || r == nil || !receiptName.MatchString(name) {
