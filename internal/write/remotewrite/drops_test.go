@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/golang/snappy"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
@@ -129,4 +130,13 @@ func BenchmarkDrops(b *testing.B) {
 			benchmarkOn(b, r, V1, bodies, 64)
 		})
 	}
+}
+
+func TestAWriteThatIsStoredInPiecesCountsEachDroppedSampleOnce(t *testing.T) {
+	c, d := routetest.New(3), &drops{}
+	d.set("unwanted")
+	r := rig{c, New(c.Writer(t, route.Config{Memory: 8 << 20, Drops: d}))}
+	points := append(hugeBatch(sameText), point{[]string{"__name__", "unwanted"}, 1, 1.0})
+	requireAllStored(t, r, V2, snappy.Encode(nil, encode(V2, points...)), 2000)
+	require.EqualValues(t, 1, d.rules.All[0].Tally().Samples)
 }

@@ -72,7 +72,7 @@ func (r *Request) dropRuleOf(token uint32) *drop.Rule {
 	return r.drops.Match(r.list)
 }
 
-// discard removes each series that has a rule, and counts its samples for that rule.
+// discard removes each series that has a rule, and notes its samples for that rule.
 func (r *Request) discard(matched []*drop.Rule) {
 	moved := make([]uint32, len(r.series)) // the new index of each series that stays
 	kept := r.series[:0]
@@ -85,10 +85,10 @@ func (r *Request) discard(matched []*drop.Rule) {
 	r.keyer.labelBytes = r.keyer.labelBytes * int64(len(kept)) / int64(len(r.series))
 	r.series = kept
 
-	counts := map[*drop.Rule]int{}
+	r.dropped = map[*drop.Rule]int{}
 	stays := func(series *uint32) bool {
 		if rule := matched[*series]; rule != nil {
-			counts[rule]++
+			r.dropped[rule]++
 			return false
 		}
 		*series = moved[*series]
@@ -111,7 +111,11 @@ func (r *Request) discard(matched []*drop.Rule) {
 	}
 	r.floats = floats
 	r.histograms = histograms
-	for rule, samples := range counts {
+}
+
+// countDropped is for a request that fits. One that does not is decoded again in pieces, which count their own.
+func (r *Request) countDropped() {
+	for rule, samples := range r.dropped {
 		rule.Count(samples, r.w.cfg.Now())
 	}
 }

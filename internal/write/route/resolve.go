@@ -43,6 +43,7 @@ func (r *Request) Resolve(body Body) error {
 	if r.Full() {
 		return r.full
 	}
+	r.countDropped()
 	r.reserve(r.size + r.held) // gives back the rest
 	r.setShare(r.reserved)
 	return nil
