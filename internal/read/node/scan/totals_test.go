@@ -3,6 +3,7 @@ package scan_test
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -196,10 +197,10 @@ func TestManyResetsAreAddedUpOnlyAmongWholeNumbers(t *testing.T) {
 	sh := storetest.New(t)
 	for at := epoch; at < epoch+30*anHour; at += anHour {
 		sh.Write(func(b *batch.Builder) {
-			for i, unit := range []float64{1, 1, 0.1, 1 << 46} {
+			for i, unit := range append([]float64{0.1, 1 << 46}, slices.Repeat([]float64{1}, 200)...) {
 				ref := b.Define(labels.FromStrings("__name__", "m", "id", strconv.Itoa(i)))
-				if i == 1 && at >= epoch+20*anHour {
-					unit = 0.1
+				if i > 2 && at >= epoch+20*anHour { // Their sums in the first file then no longer do.
+					unit = 1 / float64(i)
 				}
 				for t := at; t < at+anHour; t += minute {
 					n := (t - epoch) / minute
@@ -216,9 +217,39 @@ func TestManyResetsAreAddedUpOnlyAmongWholeNumbers(t *testing.T) {
 	f.check(t, suite.Rand(t), l, end, oracle.Tolerance{}, func(a *oracle.Answer) { a.Notes = nil })
 
 	whole := *l
-	whole.Matchers = append(metricM(), labels.MustNewMatcher(labels.MatchEqual, "id", "0"))
+	whole.Matchers = append(metricM(), labels.MustNewMatcher(labels.MatchEqual, "id", "2"))
 	l = leaf.New(whole)
 	cost, err := scan.Into(t.Context(), partial.New(l, end), sh.Shard, l, end)
 	require.NoError(t, err)
 	require.EqualValues(t, 10*60, cost.Samples, "only those in memory")
+}
+
+func TestAKeptMiddleFollowsTheFiles(t *testing.T) {
+	sh, inner := storetest.New(t), new(store.Inner)
+	write := func(from, to int64, value float64) {
+		sh.Write(func(b *batch.Builder) {
+			for id := range 2 {
+				ref := b.Define(labels.FromStrings("__name__", "m", "id", strconv.Itoa(id)))
+				for at := from; at < to; at += minute {
+					b.Float(ref, at, value)
+				}
+			}
+		})
+	}
+	l := leafOf(leaf.Leaf{Series: "count_over_time(_[W])", Reach: 20 * anHour})
+	write(epoch, epoch+10*anHour, 1)
+	for _, change := range []func(){
+		func() {},
+		func() { write(epoch+20*anHour, epoch+21*anHour, 2) },
+		func() {
+			sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{metricM()}, MinT: epoch + 6*anHour, MaxT: epoch + 7*anHour}).Append(nil))
+		},
+		func() { write(epoch+15*anHour, epoch+16*anHour, 3) },
+	} {
+		change()
+		compareWithInner(t, sh.Shard, l, inner, epoch+24*anHour+1)
+		sh.Flush()
+		compareWithInner(t, sh.Shard, l, inner, epoch+24*anHour+1)
+		require.Positive(t, inner.Bytes())
+	}
 }
