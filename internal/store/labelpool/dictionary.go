@@ -1,7 +1,6 @@
 package labelpool
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -89,7 +88,7 @@ func (d *Dictionary) intern(item []byte, isCopy bool) (at, size int) {
 			return at, size
 		}
 		at = int(*slot&(1<<offsetBits-1)) - 1
-		if *slot>>offsetBits == tag && bytes.HasPrefix(d.chunks.Load().from(at), item) {
+		if *slot>>offsetBits == tag && beginsWithPair(d.chunks.Load().from(at), item) {
 			return at, 0
 		}
 	}

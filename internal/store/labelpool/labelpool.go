@@ -87,7 +87,7 @@ func (p *Pool) AddLike(encoded []byte, base uint32) (Ref, bool) {
 		at, offsets = uvarint(offsets)
 		own := pair(encoded)
 		encoded = encoded[len(own):]
-		if bytes.HasPrefix(p.pairs.from(at), own) {
+		if beginsWithPair(p.pairs.from(at), own) {
 			continue
 		}
 		if name, _, _ := split(own); p.name(at) != borrow(name) {
@@ -111,7 +111,7 @@ func (p *Pool) AddLike(encoded []byte, base uint32) (Ref, bool) {
 // internAt is intern for a new series' pair that has some position in its set.
 func (p *Pool) internAt(item []byte, position int) int {
 	recent := &p.recent[position%usualLabels]
-	if *recent == 0 || !bytes.HasPrefix(p.pairs.from(*recent-1), item) {
+	if *recent == 0 || !beginsWithPair(p.pairs.from(*recent-1), item) {
 		*recent = 1 + p.intern(item, false)
 	}
 	return *recent - 1

@@ -51,6 +51,10 @@ func pair(p []byte) []byte {
 	return p[:len(p)-len(rest)]
 }
 
+// beginsWithPair reports whether p begins with a pair. It reads no further than p's own, since another shard may be
+// appending to the dictionary just behind that.
+func beginsWithPair(p, item []byte) bool { return bytes.Equal(pair(p), item) }
+
 // variant returns the bytes of the variant that p begins with.
 func variant(p []byte) []byte {
 	n, rest := uvarint(p)
@@ -130,7 +134,7 @@ func (t *Text) Equal(r Ref, encoded []byte) bool {
 	}
 	for _, at := range offsets {
 		next := pair(encoded)
-		if !bytes.HasPrefix(t.pairs.from(at), next) {
+		if !beginsWithPair(t.pairs.from(at), next) {
 			return false
 		}
 		encoded = encoded[len(next):]
