@@ -51,7 +51,7 @@ The preview may fail, since it is needed when the cluster is busiest. It then sa
 ## One spelling of a query
 
 The planner's `ownerOf` keeps inner parentheses and tells `m` from `{__name__="m"}`. Plans store its hashes, so it could not change, and package `block` has its own. It takes all parentheses out and puts each operation in a pair.
-The first form printed `(-0) ^ 2` as `-0 ^ 2`, which is another query. A seed of the fuzz test showed that. A tenant with a blocked query pays a second parse only for texts that contain its longest label value, or an escape.
+The first form printed `(-0) ^ 2` as `-0 ^ 2`, which is another query. A seed of the fuzz test showed that. A tenant with a blocked query pays a second parse only for texts that contain its longest plain label value, or an escape.
 
 Rules are blocked too, since the costly query may be one. The command names them, so that no alert stops unseen.
 

@@ -36,7 +36,7 @@ One seed had an alert with no recording rule. Before it fired, it looked back fo
 | with the view, seeds 101 to 140 | 2 of 40 |
 
 In those three the checker reported a missed page. In the two that showed again when traced, the page was true and was sent. The alert had been held back after its sender's second silence, and was dated 27 ms past the 30 s that the checker allows.
-That showed in one of the test's own seeds too. A window of 4 s over scrapes of 15 s passes for a lack of samples, and holding such an alert back is by design. So this test lets a page begin at any time while its load lasts.
+That showed in one of the test's own seeds too. Holding an alert back is by design, so this test let a page begin at any time while its load lasted. It has since been [made stricter](reads-checked.md#the-subquerys-test).
 Judged so, 25 of 40 worlds fail without the view, and none of 140 with it.
 
 ## The repair
