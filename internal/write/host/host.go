@@ -141,7 +141,7 @@ type Host struct {
 	workReady, viewsReady chan struct{}
 	// Turns at the two halves of a checkpoint. In one queue, none would be published until all that are due were written.
 	capturing, publishing chan struct{}
-	cataloging            chan struct{} // see inCapturingTurn
+	capturingLarge        chan struct{} // see inCapturingTurn
 	removing              chan struct{} // turns at applying a deletion
 	rollCall              rollCall
 
@@ -172,8 +172,8 @@ func Start(cfg Config) (*Host, error) {
 		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), ticketBase: rand.Uint64() >> 1, copies: newCopier(cfg.Cores), mover: newMover(),
 		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
-		cataloging: make(chan struct{}, 1),
-		removing:   make(chan struct{}, opensAtOnce),
+		capturingLarge: make(chan struct{}, 1),
+		removing:       make(chan struct{}, opensAtOnce),
 	}
 	h.resolvers.New = func() any { return new(keys.Resolver) }
 	h.memories.New = func() any { return new(callMemory) }

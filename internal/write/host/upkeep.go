@@ -197,14 +197,15 @@ func (h *Host) checkpointLocked(s *slot) error {
 	return err
 }
 
-// inCapturingTurn lets shards with many retired series write their checkpoints only one at a time. A catalog and its index take
-// several times the memory of those series, and a runaway's series retire on all its shards at once.
+// inCapturingTurn lets large shards write their checkpoints only one at a time. A checkpoint takes about as much memory again as
+// the shard's series, and a runaway can fill a node with four shards that all come due at once.
 func (h *Host) inCapturingTurn(sh *store.Shard, f func() error) error {
-	const retiredPart = 64 // of the memory, for all turns together
-	if h.cfg.Memory == 0 || sh.Usage().Retired <= h.cfg.Memory/retiredPart/int64(cap(h.capturing)) {
+	const largePart, catalogCopies = 32, 4 // A catalog and its index take several times what the retired series do.
+	bytes := sh.SeriesMemory().Bytes + catalogCopies*sh.Usage().Retired
+	if h.cfg.Memory == 0 || bytes <= h.cfg.Memory/largePart {
 		return h.inTurn(h.capturing, f)
 	}
-	return h.inTurn(h.cataloging, func() error { return h.inTurn(h.capturing, f) })
+	return h.inTurn(h.capturingLarge, func() error { return h.inTurn(h.capturing, f) })
 }
 
 // inTurn runs f once it has one of the turns.
