@@ -96,4 +96,4 @@ The first runs all passed, and I took that for proof. They ended before any seri
 - **Queries.** A summary's part counted only once it was built, and an evicted summary left its labels in the interner. Renewing a label pool took 96 MB of tables. Mending those gave 115. Wide queries also take over a third more than they count, so their share went from 2/5 of the rest to 1/4.
 - **Churn.** When the series retired, their text was in the old dictionary, in the new one and in a checkpoint at once. It now counts three times. The estate shares its text, and is counted at 124 bytes with that.
   Copying less at a time would be the better fix, and would give such series their room back.
-- **All at once** still fails, and was not profiled. Hours of churn were not run.
+- **All at once** still fails. [A later entry](retiring-takes-memory.md) has its profile. Hours of churn were not run.
