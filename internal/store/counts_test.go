@@ -290,3 +290,51 @@ func BenchmarkReview(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/series, "ns/series")
 }
+
+func TestAShardThatReplaysIsCountedOnceAndAsIfItHadNot(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		sh := storetest.New(t)
+		scrape := func(from, to int, v float64) []byte {
+			var b batch.Builder
+			for pod := from; pod < to; pod++ {
+				for _, replica := range [][]string{nil, {batch.StreamLabel, "a"}, {batch.StreamLabel, "b"}}[:1+pod%3] {
+					lset := labels.FromStrings(append(replica, "__name__", "m", "job", fmt.Sprint(pod%4), "pod", fmt.Sprint(pod))...)
+					b.Float(b.Define(lset), time.Now().UnixMilli(), v)
+				}
+			}
+			time.Sleep(15 * time.Second)
+			return b.Append(nil)
+		}
+		sh.Entry(scrape(0, 100, 1))
+		sh.Flush()
+		log := [][]byte{scrape(0, 100, 1), scrape(0, 20, staleMarker), scrape(20, 130, 1)}
+
+		// replay returns the counts, how many series the counter was told were born, and how often it was called.
+		replay := func(open func(cluster.ShardID) (*store.Shard, error)) (counts map[store.Group]store.Count, born int64, calls int) {
+			opened, err := open(sh.ID)
+			require.NoError(t, err)
+			sh.Shard = opened
+			counts = map[store.Group]store.Count{}
+			sh.SetCounter(func(changes []store.Change, _ []store.Late) {
+				calls += min(len(changes), 1)
+				for _, c := range changes {
+					counts[c.Group] = counts[c.Group].Plus(c.Count, 1)
+					if c.Born {
+						born += c.Resident
+					}
+				}
+			})
+			for _, entry := range log {
+				sh.Entry(entry)
+			}
+			sh.EndReplay()
+			return counts, born, calls
+		}
+		want, wantBorn, _ := replay(sh.Store.Open)
+		got, born, calls := replay(sh.Store.OpenToReplay)
+		require.Equal(t, want, got)
+		require.EqualValues(t, 30, wantBorn)
+		require.Equal(t, wantBorn, born)
+		require.Equal(t, 2, calls, "for the checkpoint's series, and for the others")
+	})
+}

@@ -2,8 +2,10 @@ package store
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -111,4 +113,13 @@ func decodeUntaggedManifest(payload []byte) (m manifest, err error) {
 	}
 	m.state = r.Bytes()
 	return m, r.Done()
+}
+
+// CheckpointBytes returns the size of a shard's checkpoint on disk, or 0. Open reports what is wrong with one that cannot be read.
+func (s *Store) CheckpointBytes(id cluster.ShardID) int64 {
+	info, err := os.Stat(filepath.Join(s.shardDir(id), manifestName))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
 }

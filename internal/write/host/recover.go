@@ -76,11 +76,38 @@ func (h *Host) openCheckpoints() (map[cluster.ShardID]*replica.Found, error) {
 	for _, id := range ids {
 		byID[id] = &replica.Found{Shard: id}
 	}
-	return byID, eachShard(len(ids), opensAtOnce, func(i int) error { return h.openCheckpoint(byID[ids[i]]) })
+	open := func(ids []cluster.ShardID, workers int) error {
+		return eachShard(len(ids), workers, func(i int) error { return h.openCheckpoint(byID[ids[i]]) })
+	}
+	large, small := bySize(ids, h.cfg.Store.CheckpointBytes)
+	if err := open(large, runtime.GOMAXPROCS(0)); err != nil {
+		return nil, err
+	}
+	return byID, open(small, opensAtOnce)
 }
 
-// opensAtOnce does not follow the cores, because opening a shard waits for an fsync.
-const opensAtOnce = 64
+const (
+	// opensAtOnce does not follow the cores, because opening a small shard mostly waits for an fsync.
+	opensAtOnce = 64
+	// A shard with a checkpoint of largeCheckpoint bytes gets a core to itself. One of 4 million series takes 8 s, and would end
+	// long after the rest if it began with an eighth of a core.
+	largeCheckpoint = 256 << 10
+)
+
+// bySize parts some shards by their checkpoints, with the largest first.
+func bySize(ids []cluster.ShardID, sizeOf func(cluster.ShardID) int64) (large, small []cluster.ShardID) {
+	sizes := map[cluster.ShardID]int64{}
+	for _, id := range ids {
+		sizes[id] = sizeOf(id)
+		if sizes[id] >= largeCheckpoint {
+			large = append(large, id)
+		} else {
+			small = append(small, id)
+		}
+	}
+	slices.SortFunc(large, func(a, b cluster.ShardID) int { return cmp.Compare(sizes[b], sizes[a]) })
+	return large, small
+}
 
 func (h *Host) openCheckpoint(f *replica.Found) error {
 	s := h.slots.get(f.Shard)
