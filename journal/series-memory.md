@@ -54,7 +54,10 @@ Decoding defines without building label sets then took a new series with one sam
 
 | | heap | applying | a new series | a checkpoint, µs a series | opening |
 |---|---|---|---|---|---|
-FINAL
+| before | 253 | 170, 159, 170 | 6.9, 6.4, 6.6 | 2.2 to 2.7 | 4.8, 6.1, 5.8 |
+| after | 164 | 172, 161, 177 | 4.8, 4.0, 4.0 | 2.3 to 2.9 | 1.9, 2.7, 2.6 |
+
+At full size, before the changes to sweeps, the collector and the log's index, the cluster had 260 anonymous bytes for each series and copy, and 53 of mapped files.
 
 So the heap fell by a third, not by half, and a new series misses its 3 µs. A third of that is finding the pairs that differ from a sibling's, and an eighth is SHA-256.
 Series with no siblings gain nothing: `BenchmarkSiblings/1` has 570 bytes against 566, and `/16` 284 against 328. That benchmark's time for lone series rose by a tenth, most of it in another change's prefetching.
@@ -68,13 +71,17 @@ A retired series cost three times a live one until the next checkpoint, since it
 We first meant to retire every series soon after its stale marker. But a target that is down for three minutes has markers too, and its return makes every summary of it start over, in the midst of an incident.
 So marked series give way only in a shard that has grown. Retiring frees nothing by itself, so a checkpoint follows once one series in seven is retired.
 
-| one node, 3.1 million series, a third replaced in five minutes | before | after |
+| one node with 128 shards and 3.1 million series, a third replaced in five minutes; one run each | before | after |
 |---|---|---|
-| most live series, millions | 4.13 | 3.62 |
-| live series 8 minutes after the start | 4.12 | 3.40 |
+| most live series, millions | 4.13 | 3.67 |
+| live series 8 minutes after it began | 4.13 | 3.12 |
+| anonymous MB: beforehand; at most; after 8 minutes | 868; 1,161; 1,157 | 660; 1,041; 862 |
+| mapped files after 8 minutes, MB | 88 | 199 |
+| checkpoints in those minutes | 110 | 215 |
 
-That node's resident memory did not fall: 1.28 GB at most before, and 1.53 after. The later build also had the primaries' keys (33 bytes a series on a lone node), a log index of 28 from the shorter tick,
-and twice the garbage. The index has since been halved. We did not repeat the run.
+The later build also has the primaries' keys, which take 36 bytes a series on a lone node and a third of that with three copies. So the peak is a tenth lower, and passes sooner. As a share of the memory beforehand it is higher: 1.6 against 1.3.
+The further checkpoints cost CPU, and bring merges forward. Eight minutes on, the arrays still had room for the peak, and the collector more room than beforehand.
+An earlier run with 1,024 shards had peaked above the old build, at 1.53 GB against 1.28. Its log index took 28 bytes a series, and has since been halved.
 
 ## Sweeps
 
@@ -100,11 +107,11 @@ Keeping a checkpoint's buffers for the next was written and dropped. Each would 
 | hour | 3 | 7 | 11 | 17 | 25 |
 |---|---|---|---|---|---|
 | heap a live series, before | 223 | 230 | 232 | 246 | 248 |
-DAY
+| after | 146 | 147 | 154 | 150 | 146 |
 | files | 48 | 96 | 48 | 96 | 96 |
-| two look-ups of a pod's last hour, ms | 3.3 | 2.9 | 3.3 | 2.1 | 2.4 |
+| two look-ups of a pod's last hour, ms | 3.2 | 3.6 | 2.7 | 2.7 | 2.9 |
 
-We expected a leak and found none. The heap rises by a tenth or so in the first half of the day, and we did not find out with what. With 30,000 series it was 187, 188 and 186 at hours 3, 13 and 23, and profiles of those differed in nothing.
+We expected a leak and found none. Before, the heap rose by a tenth over the day, and so it did with the new records (143 to 166). The last build does not, and we did not find out why.
 Files grow with the history until retention is reached, and are level from then on.
 
 One cost does grow: a new series is looked for in every file, at about 0.5 µs each. That is 2.5 µs in the first day, and it maps the files' tables of keys, which count as resident.

@@ -54,7 +54,7 @@ func TestARolloutLeavesTheMemoryAsItWas(t *testing.T) {
 		require.Greater(t, retired, series/2)
 		inLimbo := n.heap()
 		n.checkpoint()
-		require.Less(t, (inLimbo-n.heap())/float64(retired), 320.0, "bytes that a checkpoint frees, of which 40 are the live series' samples")
+		require.Less(t, (inLimbo-n.heap())/float64(retired), 320.0, "bytes that a checkpoint frees for each retired series, all samples included")
 		n.churn(10 * time.Minute)
 		require.Less(t, n.heap()/before, 1.15)
 	})
