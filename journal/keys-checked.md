@@ -47,6 +47,9 @@ All ran on four cores of a crowded machine. The faults were kills, pauses, cuts,
 | 4 shards, 275,000 series that come and go | 5.1 million | none, but for -0 below |
 | 4 shards, 464,000 series, quick sweeps, drop rules and the early recall | 9.9 million | none |
 | 4 shards on nodes of 160 MiB | not counted | none in two zones; the third could not be read |
+| last, with retirement in waves: a third roll | 1.5 million | none |
+| last: 12 nodes, one fault at a time | 1.1 million | none, but for a rule's result below |
+| last: 4 shards on nodes of 96 MiB, 229,000 series and drop rules | 5.4 million | none |
 
 The runs with few shards are there for collisions of short keys and for reused slots. A planted scrape that was never sent shows as lost.
 
@@ -61,12 +64,13 @@ The tester deleted the folders too early to learn why. The node may have had no 
 
 **Writes get 503 beside a deletion of other series.** That hit 8 of 5,300, on overloaded nodes. A primary cannot spare an entry that has a retired series' ref, or a fence from before its own start. Which it was is not known.
 
-Two reports were the checker's own:
+Three reports were the checker's own:
 
 | report | cause |
 |---|---|
 | 72,189 values were 0 and not -0 | `prompb` leaves -0 out of a message. That is 1.41% of the samples, the share that the load made -0. The load no longer has any. |
 | `2 * r:sum` was not repaired, with a retention of 4 minutes | It looks back for 5, and [such a rule gets no repair](../docs/rules.md#late-samples). One late sample showed it again with 4 minutes, and not with 15 days. |
+| `2 * r:sum` differed from twice `r:sum` in one of three last reads | That read fell between the repairs of the two rules. They agreed 4 s before and 4 s after. |
 
 ## The older tests
 
