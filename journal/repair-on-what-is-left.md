@@ -38,6 +38,9 @@ Waiting in every case was tried first. It would have delayed the rescue of two n
 **Maps were 30% of a node's CPU in the first 12 s.** A view of two names its arbiters in a required field. For any text with such a field, the decoder encoded its result again and scanned both texts.
 It now does so only if a strict decode finds an unknown field, and maps fell to 10%. A gateway that had lost the leader also decoded the same deltas from every node, for a fifth of its CPU.
 
+At 25,000 queries a minute the cores were full before the fault, with the build before and the last one alike, since other work shared them. About half of the panels failed throughout, and the last build
+also refused established ones and 15 rules. So nothing is known of a zone's loss at that rate. Nor was an absence of 30 minutes run, in which the zone's shards are rebuilt, or a doubling of the cluster.
+
 ## What was not built
 
 | option | why not |
@@ -80,6 +83,7 @@ All processes are killed for two minutes, at 12,000 queries a minute. **This is 
 
 | build | first panel, s | queries that failed after it | panel p99 over 1 s until |
 |---|---|---|---|
+| before | 50 | nearly all, until the benchmark gave up at 60 s | |
 | replay always gives way | none; the benchmark gave up | | |
 | replay gives way only if others serve the shard | 20 | 4,924 | the end, at 170 s |
 
