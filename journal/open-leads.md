@@ -4,6 +4,9 @@ Models that tested the fixes left these. None has a test yet.
 
 | lead | evidence |
 |---|---|
+| A shard may stay in two zones after overlapping faults. | [Once, on four nodes near their series limit](keys-checked.md): its third copy was not in sync 90 s after the last fault. |
+| A deletion may give 503 to writes of other series, which the manual rules out. | [8 of 5,300 writes](keys-checked.md), on overloaded nodes. |
+| Three nodes may refuse wide queries that 0.5.0 answers. | [12 of 72 got 422, against 2](retiring-takes-memory.md), in one run each. On one node both refused the same. |
 | A run of the tests of internal/read/node/summary failed, and its kept output names no test. | One of five. 36 later runs passed. |
 | A gateway's restart under 30,000 rules has become dearer. | 42,000 retries and 91 s of lag, against 4,800 and 38 s at ab904ff9. One run each, on shared cores. |
 | One silent gateway delays a healthy sender's alerts on a shared recording rule. | By up to about 55 s. |
