@@ -120,7 +120,7 @@ holds, which outweighs data this small, and they shed their heaviest first.
 
 ## The control plane on one machine
 
-Measured by [`tidemark-bench epochs`](../docs/benchmark.md#plan-epochs), with three controllers, two gateways, the secret and tokens on, and no data.
+Measured by [`tidemark-bench epochs`](../docs/internals/benchmark.md#plan-epochs), with three controllers, two gateways, the secret and tokens on, and no data.
 All processes shared 6 cores of a busy 32-core AMD EPYC virtual machine, the nodes at the lowest priority and with one thread each. So the
 times are mostly waits for a core. The first two columns are ef3ebe0 on tmpfs, and the third is a build of shortly before, on a disk.
 

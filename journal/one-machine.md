@@ -100,7 +100,7 @@ The waits that went with the table above were:
 | disk with logs, GB | 6.6 / 6.7 / 6.9 | 6.8 / 7.0 / 7.1 |
 | loading the history, s | 61 / 52 / 82 | 62 / 51 / 51 |
 
-By bb3f16f the p99 and the cores were [better on all three new seeds](../docs/performance.md#beside-010), and the median about level. At a fiftieth of full load the median is still slower, by 0.6 to 4.3 ms, and
+By bb3f16f the p99 and the cores were [better on all three new seeds](figures-0.2.0-to-0.4.0.md#beside-010), and the median about level. At a fiftieth of full load the median is still slower, by 0.6 to 4.3 ms, and
 we never found why.
 
 Full load on one machine went from 395 ms on 22.7 cores, with 57 refusals, to 98 ms on 15.1 with none (722b275), against a target of 50 ms on 14. The suspected loop of warming and evicting [was real](planner.md), and

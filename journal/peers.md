@@ -105,7 +105,7 @@ $bench --prometheus prometheus
 
 #### Its highest query rate
 
-The runs on seed 41 went on with `--ramp 6`, [once for each system](../docs/benchmark.md#the-highest-query-rate). Their checks are counted above.
+The runs on seed 41 went on with `--ramp 6`, [once for each system](../docs/internals/benchmark.md#the-highest-query-rate). Their checks are counted above.
 
 | queries a minute | Tidemark | VictoriaMetrics |
 |---|---|---|

@@ -49,7 +49,7 @@ I first planned a twin selection that would run ahead of each query. Reading ahe
 Objects are written in parts of 64 KiB that repeat the timelines they need. The benchmark's 217 million remote samples take 210 MB there, tables included.
 A part holds whole strips, so a panel with sparse windows still fetches all of a series' samples in a file. Parts by time would mend that.
 
-[Performance](../docs/performance.md#old-samples-in-the-bucket) has the results. Without a bucket, `BenchmarkAdHoc` took 418, 454 and 451 µs a query before, and 409, 430 and 442 after.
+[Performance](../docs/internals/costs.md#old-samples-in-the-bucket) has the results. Without a bucket, `BenchmarkAdHoc` took 418, 454 and 451 µs a query before, and 409, 430 and 442 after.
 `BenchmarkNode` applied a sample in 88, 112 and 106 ns before, and in 114, 110 and 111 after, on a crowded machine.
 
 ## What went wrong

@@ -164,4 +164,4 @@ The cores and memory of 1,000 nodes are scaled up from the 900 whose readings we
 A machine's restart took 8 to 17 s, and 12 on average, until its nodes were ready and `tidemark status` passed. In both runs a second, independent client checked its own answers and read back
 3 million samples, and found no loss and no wrong answer.
 
-The 1,000 nodes had one leader throughout. [Plan versions](../docs/benchmark.md#plan-epochs) were last timed at that size at ccd6ac4, with 35,000 summaries and no queries: three of 5,000 changes were in use everywhere after 0.8, 1.4 and 2.6 s.
+The 1,000 nodes had one leader throughout. [Plan versions](../docs/internals/benchmark.md#plan-epochs) were last timed at that size at ccd6ac4, with 35,000 summaries and no queries: three of 5,000 changes were in use everywhere after 0.8, 1.4 and 2.6 s.

@@ -3,7 +3,7 @@
 The receivers and the query API had been tested with real senders, and never read against their texts. I read remote write 1.0 and
 2.0 (prometheus/docs), OTLP/HTTP (opentelemetry-proto), Prometheus 3.16's handlers, and Grafana's data source. Then a script sent
 the same 92 writes and about 570 reads, good and bad, to Tidemark and to a real Prometheus, and compared status, headers, bodies and
-what was stored. What is left of the differences is in [the manual](../docs/api.md#differences-from-prometheus-and-the-specifications).
+what was stored. What is left of the differences is in [the manual](../docs/internals/http.md#differences-from-prometheus-and-the-specifications).
 The reads that matter became `TestRepliesAreThoseOfARealPrometheus`.
 
 ## Remote write
