@@ -1,6 +1,6 @@
 # Seven caveats that the manual has gained since 0.2.0
 
-One row of the known issues listed them all, with no test. Each was compared with the promises. Two are bugs. The others stay in [Limits](../docs/limits.md) and [Guarantees](../docs/guarantees.md#where-tidemark-waits).
+One row of the known issues listed them all, with no test. Each was compared with the promises. Two are bugs. The others stay in [Limits](../docs/limits.md) and [Guarantees](../docs/internals/faults.md#where-tidemark-waits).
 
 | caveat | verdict | test |
 |---|---|---|

@@ -6,7 +6,7 @@ The fourth repeated the whole check on 2c5b6a6, the commit at which that round's
 **The latest checks are the last on this page:** a fifth checker, with a new recorder, [checked df26acd](#the-check-at-df26acd), and a sixth [722b275](#the-check-at-722b275).
 
 **At 2c5b6a6 no acknowledged sample was lost, no answer was wrong, nothing crashed, and no run broke a promise.** On the way there the check found
-[five faults](#findings-before-2c5b6a6), which were fixed. **Promise 5 still has [known gaps](../docs/summaries.md#where-a-repeated-query-misses-again),**
+[five faults](#findings-before-2c5b6a6), which were fixed. **Promise 5 still has [known gaps](../docs/summaries.md),**
 and this load has none of their cases.
 
 **It all ran on one shared machine,** so power cuts, clock steps, slow disks and lost machines were imitated. Four clusters shared
@@ -407,7 +407,7 @@ The tests of the six promises and of the three named failures in `e2e` are uncha
 | `TestAStutteringNodeHoldsWritesOnce` | Raised likewise, to 4 s in all. That is still under the target; the worst case takes 3.3 s, sometimes in two waits. The bound is now 3.5 s |
 | `TestCopiesThatOutlastTheLogConverge` | **Was looser:** after a failure the simulated log kept 150 entries. Keeping some is right, as nodes do, but 30 are enough, and c888f77 has that |
 | `TestATypicalMixTakesAboutOneAndAHalfBytesASample` | **Looser,** from 1.5 to 1.55 bytes, in the commit that made single values readable. Its message does not say so |
-| `TestRacingReplicasStoreEachScrapeOnce` | **A little looser:** the replicas no longer send from opposite ends, and the first scrape is excused. That follows the choice for each series. A second test now has the opposite ends, but [one assertion is not restored](pairs.md#what-still-is-mixed) |
+| `TestRacingReplicasStoreEachScrapeOnce` | **A little looser:** the replicas no longer send from opposite ends, and the first scrape is excused. That follows the choice for each series. A second test now has the opposite ends, but [one assertion is not restored](pairs.md) |
 | `TestInstantsStayRightWhileTheirSamplesChange`, and the removed `TestAnInstantReadsOnlyTheEndOfALongWindow` | Their mechanism is gone. The comparison of values is the same |
 | the flood's allowed replies (b0f6a9c) | Right, and stricter: 400 only for writes and with the limit named, 422 only for queries, and no 413 |
 | `TestSeriesLimitSparesOtherSendersKnownSeries`, `TestEntriesAreVettedBeforeTheyAreLogged` | Right. They assert the new refusal, and the first asserts more |
@@ -497,7 +497,7 @@ In `elections` and `rolling` no established panel left its summary. In earlier r
    It needed no fault: at 2 s, a writer that missed scrapes 20, 22, 24 and 25 left a gap of three intervals. At 15 s it took a late standby too, and the gap was 2.35.
    Fixed in e74c027, where my eight cases leave 1.35 at most. The recorder had met it once in over 40 runs, so its clean runs since say only that the fix broke nothing that they check.
 3. **A gateway told a join's series apart by 64 bits,** where Prometheus compares labels. I saw it in a test that had lost its case of a collision. Fixed in 744cc60, and for joins on the shards in 17522e3.
-4. **Killing every process loses the misses so far,** so a slow panel needs three more. That is a [known gap](../docs/summaries.md#where-a-repeated-query-misses-again).
+4. **Killing every process loses the misses so far,** so a slow panel needs three more. That is a [known gap](../docs/summaries.md).
 5. `crash-loop` and `stutter-node` again held no write when they came after the absences, since their victims held none of the ledger. So they also ran on a new cluster.
 
 ## Planted bugs

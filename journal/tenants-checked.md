@@ -1,7 +1,7 @@
 # Tenants, checked by a helper who did not write them
 
 About half an hour, on local clusters of 1, 3 and 12 nodes. No request saw or changed another tenant's data. Two faults were mended, and the open ones are in
-[known issues](../README.md#tenants).
+[known issues](../README.md).
 
 ## What was tried
 

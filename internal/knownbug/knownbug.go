@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists, or a limit that
-// docs/guarantees.md does.
+// docs/internals/faults.md does.
 package knownbug
 
 import "testing"
@@ -19,7 +19,7 @@ func Open(t testing.TB, name string, broken error) {
 func Limit(t testing.TB, name string, effect error) {
 	t.Helper()
 	if effect == nil {
-		t.Errorf("the limit %s is gone: assert the better behaviour here, and remove it from docs/guarantees.md", name)
+		t.Errorf("the limit %s is gone: assert the better behaviour here, and remove it from docs/internals/faults.md", name)
 		return
 	}
 	t.Logf("as documented, the limit %s: %v", name, effect)
