@@ -48,7 +48,7 @@ func TestASyncMendsTheDamageOfACopiedBucket(t *testing.T) {
 	require.Equal(t, moved.url(), moved.head(t).ReadBackFrom, "or each restart would read it all again")
 	out := rig.Run(t, "restore", "--check", moved.url())
 	require.Zero(t, out.Code, out.Err)
-	all := rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true}
+	all := rig.Query{Expr: "sum(" + everySample + ")", End: rig.Now(minute), Exact: true}
 	for range 20 { // A backup may still know the damaged copy's key.
 		require.NoError(t, refusalOf(t, c.Ask(all)))
 	}

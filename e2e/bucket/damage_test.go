@@ -139,7 +139,7 @@ func TestNothingLeavesTheNodesUntilAllControllersNameTheMovedBucket(t *testing.T
 	require.NoError(t, late.Start())
 	rig.Until(t, "the samples are remote", func() bool { return sumOverNodes(c, "tidemark_store_remote_samples") == float64(samples) })
 	require.Equal(t, moved.url(), syncBucket(c.Client).URL)
-	c.Check(rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true})
+	c.Check(rig.Query{Expr: "sum(" + everySample + ")", End: rig.Now(minute), Exact: true})
 }
 
 func TestAMissingStateUndoesNoDeletion(t *testing.T) {
@@ -204,7 +204,7 @@ func TestALostObjectIsSavedAgainFromTheReplicaThatHasItsSamples(t *testing.T) {
 		return c.Run("bucket", "sync").Code == 0 && rig.Run(t, "restore", "--check", b.url()).Code == 0
 	})
 	awaitRemote(c, samples)
-	c.Check(rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true})
+	c.Check(rig.Query{Expr: "sum(" + everySample + ")", End: rig.Now(minute), Exact: true})
 }
 
 func TestFrequentSyncsDoNotKeepOldSamplesOnTheNodes(t *testing.T) {

@@ -23,7 +23,7 @@ func TestOldSamplesFollowAWrongBucketAndItsCorrection(t *testing.T) {
 		args[slices.Index(args, "--bucket")+1] = b.url()
 		c.Restart(c.All()...)
 	}
-	all := rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true}
+	all := rig.Query{Expr: "sum(" + everySample + ")", End: rig.Now(minute), Exact: true}
 
 	useBucket(wrong)
 	old, samples := history(1)
@@ -72,5 +72,5 @@ func TestAnObjectThatTheBucketsCopyLacksIsBroughtOver(t *testing.T) {
 	c.Close()
 	require.NoError(t, os.RemoveAll(string(former)))
 	c.Restart(c.All()...)
-	c.Check(rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true})
+	c.Check(rig.Query{Expr: "sum(" + everySample + ")", End: rig.Now(minute), Exact: true})
 }

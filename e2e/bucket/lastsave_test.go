@@ -146,7 +146,7 @@ func testLossAfterAChangeOfBucket(t *testing.T, first string) {
 	requireWaitFor(t, c, "tidemark/former")
 	g.open()
 	rig.Until(t, "the shard goes on", func() bool { return goesOn(c) })
-	all := rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true}
+	all := rig.Query{Expr: "sum(" + everySample + ")", End: rig.Now(minute), Exact: true}
 	c.Check(all)
 
 	require.Equal(t, g.url("next"), syncBucket(c.Client).URL)

@@ -86,7 +86,7 @@ func useAnOutdatedCopy(t *testing.T, reachesFormer bool) {
 	awaitRemote(c, samples)
 
 	now, unmounted := rig.Now(minute), newFolder(t)
-	all := rig.Query{Expr: "sum(count_over_time(old_total[30d]))", End: now, Exact: true}
+	all := rig.Query{Expr: "sum(count_over_time(old_total[30d]) + " + everySample + ")", End: now, Exact: true}
 	if reachesFormer {
 		setBucket(c, outdated.url())
 		c.Check(all)
@@ -127,5 +127,5 @@ func TestAnHeirWithNoLocalRetentionCannotDropTheBucket(t *testing.T) {
 		return status(c.Client).URL == "" || strings.Contains(c.Run("status").Out, "none, has no effect")
 	})
 	require.Equal(t, b.url(), status(c.Client).URL)
-	c.Check(rig.Query{Expr: "sum(count_over_time(old_total[30d]))", Exact: true})
+	c.Check(rig.Query{Expr: "sum(count_over_time(old_total[30d]) + " + everySample + ")", Exact: true})
 }

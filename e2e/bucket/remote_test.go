@@ -126,7 +126,7 @@ func TestOldSamplesLiveOnlyInTheBucket(t *testing.T) {
 		c.Pin(long)
 		conflict := rig.Series(old[2].Metric.String(), first, first, 1, func(int) float64 { return 7 })
 		require.Equal(t, http.StatusBadRequest, c.TryWrite(conflict).Code)
-		c.Check(rig.Query{Expr: `sum(count_over_time(old_total[60d]))`, End: now, Exact: true})
+		c.Check(rig.Query{Expr: `sum(count_over_time(old_total[60d]) + stdvar_over_time(old_total[60d]))`, End: now, Exact: true})
 		require.NoError(t, c.Acked.VerifyExport(c.Export("old_total", 60*day, now)))
 	})
 

@@ -54,7 +54,7 @@ func TestDamageToTheOnlyCopyIsNamedWithNoQuery(t *testing.T) {
 
 	flipByte(t, path)
 	syncBucket(c.Client)
-	c.Check(rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true})
+	c.Check(rig.Query{Expr: "sum(" + everySample + ")", End: rig.Now(minute), Exact: true})
 }
 
 func TestADamagedObjectIsSavedAgainFromTheNodesFile(t *testing.T) {

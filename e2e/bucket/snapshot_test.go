@@ -48,8 +48,11 @@ func undo(t *testing.T, c *rig.Cluster, b folder, change func()) {
 	c.Restart(node)
 }
 
+// everySample cannot be answered without the bucket. A sum alone can, from the totals that a node keeps of each remote file.
+const everySample = "sum_over_time(old_total[30d]) + stdvar_over_time(old_total[30d])"
+
 func allHistory() rig.Query {
-	return rig.Query{Expr: "sum_over_time(old_total[30d])", End: rig.Now(minute), Exact: true}
+	return rig.Query{Expr: everySample, End: rig.Now(minute), Exact: true}
 }
 
 func requireRecovery(t *testing.T, c *rig.Cluster, b folder) {
