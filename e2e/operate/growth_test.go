@@ -114,6 +114,12 @@ func dimensionsByRoute() []routeDimensions {
 	return []routeDimensions{
 		{`/(query|query_range|explain|format_query|parse_query|query_exemplars)$`, queryDimensions()},
 		{`/(series|labels|values)$|^POST .*/delete_series$`, dimensions{"selectors": repeated("match[]", `m0{l!="%d"}`)}},
+		{`/drops/(preview|add)$`, dimensions{"matchers": func(n int) grownRequest {
+			return grownRequest{form: url.Values{"selector": {"unwritten{" + numberedList(n, `l%d!="x"`, ",") + "}"}}}
+		}}},
+		{`/queries/block$`, dimensions{"selectors": func(n int) grownRequest {
+			return grownRequest{form: url.Values{"query": {"unasked or " + eitherOf(0, n/4)}}}
+		}}},
 		{`/federate$`, dimensions{"selectors": repeated("match[]", `m0{l!="%d"}`)}},
 		{`/v1/read$`, dimensions{"queries": remoteReads}},
 		{`/(write|push)$`, writeDimensions()},
@@ -129,6 +135,7 @@ func dimensionsByRoute() []routeDimensions {
 
 		// These take at most a few names and numbers, or share a handler with a route above.
 		{`^(GET|DELETE) .*/config/v1/rules|^PUT .*/delete_series$|/clean_tombstones$|/rules/backfill$`, nil},
+		{`/v1/(drops|queries/blocked)$|/admin/(drops/remove|queries/unblock)$`, nil},
 		{` /(-/|metrics$|debug/pprof/|assets/|{\$})`, nil},
 		{`/v1/(features|scrape_pools|targets/metadata|status/(config|flags|runtimeinfo))$`, nil},
 		{`/v1/(metadata|targets|alerts|alertmanagers|status/(buildinfo|tsdb|rules)|plan|plan/changes|cluster|discovery|bucket|queries|tenants|tenants/costs)$`, nil},
