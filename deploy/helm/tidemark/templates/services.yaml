@@ -2,18 +2,20 @@
 apiVersion: v1
 kind: Service
 metadata:
-  name: tidemark
+  name: {{ .Release.Name }}
+  namespace: {{ quote .Release.Namespace }}
 spec:
   clusterIP: None
   publishNotReadyAddresses: true
-  selector: {app: tidemark}
+  selector: {app: {{ .Release.Name }}}
 ---
 # For senders, Grafana and operators.
 apiVersion: v1
 kind: Service
 metadata:
-  name: tidemark-gateway
+  name: {{ .Release.Name }}-gateway
+  namespace: {{ quote .Release.Namespace }}
 spec:
-  selector: {app: tidemark, role: gateway}
+  selector: {app: {{ .Release.Name }}, role: gateway}
   ports:
     - {name: http, port: 9290, targetPort: http}
