@@ -3,7 +3,7 @@
 **Three runs each show no cost of the changes after 0.5.0, up to 27147358, at full load on one machine.** They show no gain either.
 The medians of panel p50 and p99, ad hoc p99, write p99 and cores lie within 0.5.0's range, and resident memory is within 3% of it.
 The changes include the store's kept counts of series, the division of the store into packages, quotas and level 3.
-[An earlier entry](cost-of-fixes.md) has the fixes after 0.4.0.
+[An earlier entry](cost-of-fixes.md) has the fixes after 0.4.0. **[Later changes](#after-the-work-on-the-estate) take 11% more cores.**
 
 ## Method
 
@@ -63,3 +63,39 @@ Each run took 3.0 million samples a second, and timed 64,254 panels. None of 1,5
 - Five minutes of history make long ranges cheap, and leave few ended series. Do not compare these figures with those of 15 minutes.
 - The load has one tenant with no quota set. So it times the keeping of counts, but no refusal, runaway or crowd of tenants.
   It has one seed, and no pair, OTLP, loaded rules, bucket or fault. No run was profiled, and changes after 27147358 are not timed.
+
+## After the work on the estate
+
+**Up to the commit "host: retire a full node's ended series in waves", full load takes 11% more cores than on 0.5.0:** 8.65 against 7.77 in the median.
+Every run took more than any of 0.5.0. The gateway took 21% more, and the nodes 9%. No run was profiled, so the cause is not known.
+Resident memory is 3% less, and a sample takes 4% less disk. The medians of panel p50 and p99, ad hoc p99 and write p99 lie within 0.5.0's range.
+
+The method and the kind of machine are those above, with the new seed 5521 and the later commit's `tidemark-bench`. These are all the runs that were made.
+
+| every run, in order | 0.5.0 | the later commit |
+|---|---|---|
+| panel p50, ms | 6.0 / 5.7 / 6.1 | 5.9 / 6.0 / 5.9 |
+| panel p99, ms | 57.3 / 25.6 / 29.4 | 28.8 / 29.7 / 26.9 |
+| whole dashboard p99, ms | 124 / 54.5 / 60.2 | 62.0 / 62.6 / 56.7 |
+| p99 of the 172 first loads, ms | 314 / 311 / 287 | 231 / 293 / 268 |
+| alert p99, ms | 57.3 / 28.0 / 34.1 | 29.7 / 29.4 / 27.7 |
+| ad hoc p99, ms | 86.1 / 47.9 / 53.9 | 50.8 / 48.3 / 47.9 |
+| write acknowledgement p50, ms | 42.9 / 40.8 / 43.3 | 39.2 / 39.6 / 39.6 |
+| write acknowledgement p99, ms | 137 / 68.5 / 80.3 | 73.4 / 66.5 / 69.9 |
+| slowest live write request, untimed ones included, s | 8.6 / 5.7 / 6.3 | 5.5 / 5.6 / 5.9 |
+| **cores** | 7.77 / 7.30 / 7.80 | **8.59 / 8.95 / 8.65** |
+| of those, the nodes' | 5.96 / 5.53 / 5.95 | 6.46 / 6.74 / 6.46 |
+| of those, the gateway's | 1.78 / 1.74 / 1.82 | 2.10 / 2.18 / 2.16 |
+| peak resident GB, mapped files included | 32.2 / 31.7 / 31.4 | 30.7 / 30.6 / 30.1 |
+| disk bytes a sample, all copies and logs | 19.08 / 19.16 / 19.05 | 18.36 / 18.28 / 18.21 |
+| failed queries and writes | 0 / 0 / 0 | 0 / 0 / 0 |
+| wrong answers, of 242 to 249 checked | 0 / 0 / 0 | 0 / 0 / 0 |
+| loading the history, s | 80 / 58 / 61 | 44 / 42 / 46 |
+| samples in the history, billions | 1.11 / 1.06 / 1.07 | 1.01 / 1.01 / 1.02 |
+| CPU used in the whole run, history and benchmark included, s | 4,496 / 4,132 / 4,151 | 4,442 / 4,415 / 4,557 |
+| CPU that the host withheld in the whole run, s | 52 / 8 / 27 | 10 / 29 / 39 |
+
+- The whole run took 7% more CPU in the median, although it was shorter. Those ranges overlap.
+- The first run of 0.5.0 had about twice the panel p99 of its others, and the host withheld the most from it. Do not read a gain from that run.
+- The history again loaded sooner, which left a younger cluster with fewer samples. That may account for the smaller memory.
+- Changes after that commit are not timed.
