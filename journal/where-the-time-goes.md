@@ -66,3 +66,28 @@ Writes were now two thirds of all CPU. On the nodes, applying took 23%, checkpoi
 ## The third question
 
 Does the estate hold on six machines, and does a lost zone still stop the writes?
+
+The build is "host: retire a full node's ended series in waves", on six nodes and otherwise as before. **These machines were worse:** some had older processors, and other guests took up to 58% of a
+gateway's cores, 41% of a node's and 28% of a sender's. So this run cannot be set against the last for CPU or waits. No query of 1.56 million failed, and none of 574 checked answers differed.
+The run ended eight minutes after the nodes were back, and not ten.
+
+| phase | took | limit | half, 90%, all | the nodes' machines, until 90% | why the last was last |
+|---|---|---|---|---|---|
+| define 103 million series, with 20 minutes of samples | 235 s | 27 s on 48 cores | half of the series at 95 s, 90% at 195 s | 33 to 53% computing, disk 8%, up to 41% taken by other guests | The node that lost 41% was dropped from its shards again and again |
+| the next 40 minutes | 565 s | 36 s | the two senders ended 43 s apart | 45 to 62% computing, disk 10%; about a third idle | A round took 690 ms, and the log 2 of them. Each waits for the slowest shard of the slowest node |
+| live writes alone, just after that load | 17.5 cores: 13.7 and 3.8; 22 bytes a sample between members | 1.1 cores | a write in the gateway: 103 ms, and 450 at p99 | 33% computing, disk 17% | Checkpoints and merges had a third of the nodes' CPU |
+| with 2,000 queries a second | **25.5 cores**; 91 GB anonymous and 45 of mapped files | 2 cores, 25 GB | a panel: 22 to 27 ms, and 81 to 166 at p99. A rule's p99: 61 to 140. A write's: 230 to 320 | 47% computing, disk 15% | Over the whole run, a mean panel spent 10.5 ms working on a node, 1.3 waiting for its cores, 11.5 in the network and 15.5 outside the gateway's handler |
+| a zone is killed | a write's p99 was 5.2 s in that minute, and a panel's 0.41 | 3 s | | | The lease, and then the keys |
+| its nodes start, with 49 and 55 million series | 56 s | 11 s | 45 and 56 s | | 2.2 and 2.6 GB of log took 35 and 43 s, and saved summaries 9 and 13 |
+| they rejoin | senders fell up to 18 s behind, on and off for four minutes; a panel's p99 reached 0.65 s | 0 | | | One was dropped from some shards six times, and then 49 shards moved to the other. The cause was not traced |
+
+## What stands in the way
+
+| must | best on separate machines | what the measurements blame |
+|---|---|---|
+| 18 cores | 23 | Writes take 14. A sample touches five or six cache lines on each copy, an entry costs 7 µs, and checkpoints and merges take a quarter to a third of the nodes' share |
+| 120 GB resident | 124, and about 150 at the peak | Mapped files add 31 to 50 GB to the 91 to 99 that are anonymous. What reads them was not measured |
+| a panel's p99 of 40 ms | 55 | Most of a wait lies between machines, whose cores other guests share. That has not been told apart from Tidemark's own delays |
+| a write's p99 of 100 ms | 160 | A request waits for every shard, and a node's batch for its slowest. Growing arrays and copying for a checkpoint still hold a shard's lock |
+| senders 10 s behind after a zone's loss | 18 | A node rejoins before it can keep up, and catching up is outside the scheduler |
+| a first scrape at full speed | ten times the limit | The machines are a third to half idle. The next step is to let each shard's entries go on without the rest of their batch |

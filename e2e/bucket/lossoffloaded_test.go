@@ -55,7 +55,7 @@ func TestALossGivesUpAMissingObjectOfOffloadedSamples(t *testing.T) {
 	c, isNamed := loseWithOffloaded(t, b, func(path string) { require.NoError(t, os.Remove(path)) })
 	answer := c.Post("/api/v1/query", url.Values{"query": {"sum(quantile_over_time(0.5, old_total[60d]))"}})
 	require.Equal(t, http.StatusOK, answer.Code, answer.Body)
-	c.Check(rig.Query{Expr: "sum_over_time(other[200d])", End: rig.Now(minute)})
+	c.Check(rig.Query{Expr: "sum_over_time(other[200d]) + stdvar_over_time(other[200d])", End: rig.Now(minute)})
 	require.True(t, isNamed)
 	requireSavedAgain(t, c, b)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
@@ -32,7 +33,7 @@ type collector struct {
 	isTaken   func() bool   // whether a write would succeed now
 	loads     [][]promql.FPoint
 	delays    []delay // guarded by the world's lock
-	// mayHoldBack lets an alert stay pending while its load lasts and some scrape has not come, as docs/rules.md allows.
+	// mayHoldBack lets an alert stay pending while its load lasts and some scrape has not come, as docs/internals/rule-behaviour.md allows.
 	mayHoldBack bool
 }
 
@@ -181,6 +182,11 @@ func TestASubqueryTrailsAnotherGroupAfterAFaultAsItDoesLive(t *testing.T) {
 - {name: source, interval: 2s, query_offset: 15s, rules: [{record: copied, expr: load * 1}]}
 - {name: reader, interval: 2s, rules: [{alert: Nested, expr: "last_over_time(copied[4s:1s]) > 0", for: 30s}]}`
 	t.Parallel()
+	bubble.Test(t, func(t *testing.T) { // With no fault, no page may be held back.
+		c, from := collectThroughKills(t, rand.New(rand.NewPCG(2, 0)), file, 0)
+		rule, _ := c.gateways["a"].rule("Nested")
+		require.Empty(t, slices.Concat(c.wrongPages(rule, from, from+3*60_000)))
+	})
 	forSeeds(t, []uint64{2, 1, 3, 4}, func(t *testing.T, r *rand.Rand) {
 		c, from := collectThroughKills(t, r, file, 2)
 		c.mayHoldBack = true
