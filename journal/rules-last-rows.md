@@ -56,3 +56,11 @@ The state was with a unit's first rule, and earlier texts were found by that rul
 | a state and a pass for each twin | Nothing would move either. But n twins would evaluate n² times. |
 
 An edit that joins two units still leaves one state, since a state has one text for each time. That stays listed.
+
+## A restart at the instant of a question
+
+The subquery's test then failed in one run of CI, with two false pages and a missed one. Alone it passed 340 times. With 16 worlds in each process, about one in 40 of that seed failed.
+
+**Wrong guess:** that the look back read the recorded series before its repair. A trace showed the replay passing times whose samples had not come, since the second kill's silence had been given 54 s, and not 98.
+A peer had asked the new process in the very instant of its start. It replied that it had run for 0 ns, which means "not told", so the restart went unseen. Only a simulated clock makes that likely.
+It now says at least 1 ns. None of 512 such worlds failed after that, and the subquery's test is unchanged.

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/rules/schedule"
 )
 
 // gaugeRules page if a pod's load is 1 for 30 s. One reads the load, and the other what another group records of it.
@@ -175,6 +176,17 @@ func TestACollectorsGatewayThatIsKilledCostsNoPage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGatewayThatAnswersAsItStartsIsKnownToHaveRestarted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "a")
+		h := heldSenders{reports: map[string]heardReport{}}
+		h.heard(0, "a", SenderReport{Any: true})
+		h.heard(44*time.Second, "a", w.gateways["a"].ruler.Answer(PeerRequest{}).Senders)
+		_, silences := h.look(44 * time.Second)
+		require.Equal(t, []schedule.Silence{schedule.FailedWrites(0, 44_000)}, silences)
+	})
 }
 
 func TestASubqueryTrailsAnotherGroupAfterAFaultAsItDoesLive(t *testing.T) {

@@ -44,7 +44,7 @@ func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
 	reply.AlertBytes = r.alerts.own()
 	reply.Senders = r.cfg.Cluster.Senders()
-	reply.Senders.Running = r.elapsed()
+	reply.Senders.Running = max(r.elapsed(), 1) // Zero would say that it is not known, and hide a restart.
 	_, seen := r.held.look(reply.Senders.Running)
 	reply.Silences = shifted(seen, -reply.Senders.Running.Milliseconds())
 	if !req.States {
