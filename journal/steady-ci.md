@@ -66,3 +66,18 @@ Each test of the ruler and of the store now has a process of its own there.
 The columns ran under different loads, so they overstate the gain. All of `.ci/run` then took 846 s on 32 cores.
 
 That first run also found a test that read the simulated world without its lock. The next run of the same test had passed, so one clean run under the race detector shows little.
+
+## Clusters get a quiet machine
+
+CI then refused a commit for `TestACheckpointBeforeAStopLeavesLittleToReplay`. Under the race detector, beside 18 other packages, its shard changed its primary, and a checkpoint leaves such a shard out.
+That test now waits. But each of the last runs had failed on another test of the real clock, so we changed what they share.
+
+| option | outcome |
+|---|---|
+| run a failed test again | ruled out: that hides real faults |
+| `nice` for the simulations, as before | did not prevent it. Compilers and linkers ran at full priority too |
+| two lists of packages, one after the other | CI would no longer run the README's command |
+| one `go test ./...`, in which `.ci/exec` makes clusters wait for the simulations, and run four packages at a time | chosen |
+
+The load while clusters run fell from up to 190 to about 20, on 32 cores. The first two runs took 983 and 932 s, where the old order took 846 to 953. Neither had a failure of timing on the real clock.
+The first found two tests that new features had outdated, and the second [a rare fault on the simulated clock](rules-last-rows.md#a-restart-at-the-instant-of-a-question). Two runs do not show that it is steady.
