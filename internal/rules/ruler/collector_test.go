@@ -199,7 +199,7 @@ func TestASubqueryTrailsAnotherGroupAfterAFaultAsItDoesLive(t *testing.T) {
 		rule, _ := c.gateways["a"].rule("Nested")
 		require.Empty(t, slices.Concat(c.wrongPages(rule, from, from+3*60_000)))
 	})
-	forSeeds(t, []uint64{2, 1, 3, 4}, func(t *testing.T, r *rand.Rand) {
+	forSeeds(t, []uint64{2, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}, func(t *testing.T, r *rand.Rand) {
 		c, from := collectThroughKills(t, r, file, 2)
 		c.mayHoldBack = true
 		rule, _ := c.gateways["a"].rule("Nested")

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -25,23 +27,39 @@ func (w *world) withRunaway() (steady, runaway []sample) {
 	return steady, runaway[:120]
 }
 
+// Every writer sends every series, so most requests have some that another has just stored.
 func TestConcurrentWritersGetExactlyTheHeadroom(t *testing.T) {
-	for _, offered := range []int{2000, 6000} {
-		inWorld(t, 1000, func(w *world) {
-			var writers sync.WaitGroup
-			for range 8 {
-				writers.Go(func() {
-					for _, i := range w.rng.Perm(offered / 50) {
-						if lost := w.write(samplesOf("m", 50*i, 50)); lost > 0 && offered == 2000 {
-							t.Errorf("lost %d series", lost)
-						}
+	for run := range 50 {
+		for _, offered := range []int{2000, 6000} {
+			t.Run(fmt.Sprintf("run %d with %d series", run, offered), func(t *testing.T) { // The name chooses the seed.
+				inWorld(t, 1000, func(w *world) {
+					var lost atomic.Int64
+					var writers sync.WaitGroup
+					for range 8 {
+						writers.Go(func() {
+							for _, i := range w.rng.Perm(offered / 50) {
+								lost.Add(int64(w.writeKeepingLive(samplesOf("m", 50*i, 50))))
+							}
+						})
 					}
+					writers.Wait()
+					require.Equal(t, 2000, w.active())
+					require.Equal(t, offered > 2000, lost.Load() > 0)
 				})
-			}
-			writers.Wait()
-			require.Equal(t, 2000, w.active())
-		})
+			})
+		}
 	}
+}
+
+// writeKeepingLive is write for one request. It fails the test if a series is live and yet refused.
+func (w *world) writeKeepingLive(samples []sample) (lost int) {
+	refused, _ := w.send(false, samples)
+	w.change(func() {
+		for _, s := range refused {
+			assert.Nil(w.t, w.series[s.key()], "%v is live, and was refused", s.name)
+		}
+	})
+	return len(refused)
 }
 
 // Each of these cost samples under an exact quota. The last list of a scrape has its markers.
