@@ -80,5 +80,5 @@ A series takes 3.4 bytes more (`BenchmarkSiblings`). No node with 50 million ser
 
 ## What it gives up
 
-- A runaway that no node has refused yet passes for steady on a node that restarts or inherits it just then, and may double once. So may any runaway until the upgrade is finalized.
+- A runaway that no node has refused yet passes for steady on a node that restarts or inherits it just then, and may double once. Until the upgrade is finalized no heir is told anything, and at first any runaway could then double. So an heir now makes 0.5.0's guess while that lasts: a group that came with shards and has over half of a full node is not steady. As in 0.5.0, a smaller runaway may double, and a steady metric of that size gets only the reserve until the heir has had room. No rule does better, since their shards can have equal bytes.
 - A load of history still [lets a runaway past the limit](bugs/restore-frees-runaway-job.md). Its sender writes by refs that the gateway has from the load, so no primary sees those series as new.

@@ -97,7 +97,9 @@ func (h *Host) runReviews() {
 // tellRefusals belongs to the upkeep loop. It tells every node, since any may be given a runaway's shards later.
 func (h *Host) tellRefusals() {
 	m := h.cfg.Control.Map()
-	if m == nil || m.Level() < level.Grown || time.Since(h.series.toldAt) < tellRefusalsEvery {
+	isUntold := m == nil || m.Level() < level.Grown
+	h.series.setUntold(isUntold)
+	if isUntold || time.Since(h.series.toldAt) < tellRefusalsEvery {
 		return
 	}
 	message := h.series.tell()
@@ -110,6 +112,12 @@ func (h *Host) tellRefusals() {
 			h.cfg.Pool.Send(node.Address, refusalsMethod, message)
 		}
 	}
+}
+
+func (l *seriesLimit) setUntold(isUntold bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ledger.SetUntold(isUntold)
 }
 
 func (h *Host) hearRefusals(message []byte) {

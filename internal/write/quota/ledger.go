@@ -53,6 +53,7 @@ type Ledger struct {
 	reserves [measures]reserve
 	roomyAt  time.Time // when the node was last seen not to be full, by either measure
 	refusals map[key]refusal
+	untold   untold
 	backlogs [2]backlog // since the last review ended, and of the period before
 	visits   int64      // of groups, which tests count
 }
@@ -120,7 +121,9 @@ func (l *Ledger) Count(changes []store.Change, now time.Time) {
 func (l *Ledger) Inherit(changes []store.Change, now time.Time) {
 	for _, c := range changes {
 		l.change(c, true, now)
+		l.noteInherited(c.Group)
 	}
+	l.suspectFiller()
 }
 
 // visit returns a group as it is now. One that has no series is not in l.groups.
@@ -137,6 +140,9 @@ func (l *Ledger) visit(id store.Group, now time.Time) *group {
 		g.distrust()
 	} else {
 		g.settle(l.roomyAt)
+	}
+	if l.untold.distrusts(id) {
+		g.distrust()
 	}
 	for m := range measures {
 		l.reserves[m].renew(&g.claims[m], measured(g.Count, m), g.Resident)

@@ -120,5 +120,6 @@ func Restore(limit int64, saved []byte) *Ledger {
 	if r.Err() != nil || savedLimit != limit {
 		return New(limit)
 	}
+	l.untold.hasRestarted = true
 	return l
 }

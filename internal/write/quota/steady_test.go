@@ -107,6 +107,34 @@ func TestANodeThatGetsFullShardsLetsASteadyMetricRollOut(t *testing.T) {
 }
 
 // Until an upgrade is finalized, nodes do not tell each other what they refuse.
+func TestAnHeirThatCannotBeToldHoldsBackTheRunawayThatFillsIt(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		web, bad := of("web", "x"), of("bad", "y")
+		n.fill(web, bad)
+		before := n.live()
+		n.start(Restore(limit, []byte("damaged")))
+		n.ledger.SetUntold(true)
+		n.scrape(bad, 0, 2*limit)
+		require.LessOrEqual(t, n.live(), before+limit/16)
+		require.Zero(t, n.scrape(web, 0, limit/2))
+	})
+}
+
+func TestANodeThatCannotBeToldLetsItsOwnLargeMetricDoubleAfterARestart(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		const size = limit * 6 / 10
+		web, bad := of("web", "x"), of("bad", "y")
+		for range 3 {
+			n.scrape(web, 0, size)
+		}
+		require.Positive(t, n.scrape(bad, 0, limit))
+		n.start(Restore(limit, n.ledger.Save(time.Now())))
+		n.ledger.SetUntold(true)
+		require.Zero(t, n.scrape(web, 0, 2*size))
+	})
+}
+
+// The message may be lost, or the heir may have only just joined.
 func TestARunawayThatAnHeirHasNotHeardOfStopsNoRollout(t *testing.T) {
 	withNode(t, func(t *testing.T, n *node) {
 		web, bad := of("web", "x"), of("bad", "y")
