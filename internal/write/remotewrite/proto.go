@@ -111,15 +111,26 @@ func (f *fields) err() error {
 // view returns p as a string that lasts only as long as the message does.
 func view(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p)) }
 
+// usualSample decodes a Sample that has a time between 1971 and 2109, after a value unless that is 0.
+func usualSample(p []byte) (t int64, v float64, ok bool) {
+	const timeBytes = 7 // with the tag
+	if len(p) == 9+timeBytes && p[0] == 1<<3|fixed64 {
+		v = math.Float64frombits(binary.LittleEndian.Uint64(p[1:]))
+		p = p[9:]
+	}
+	if len(p) != timeBytes || p[0] != 2<<3|varint {
+		return 0, 0, false
+	}
+	x := uint64(binary.LittleEndian.Uint32(p[1:])) | uint64(binary.LittleEndian.Uint16(p[5:]))<<32
+	t = int64(x&0x7f | x>>1&(0x7f<<7) | x>>2&(0x7f<<14) | x>>3&(0x7f<<21) | x>>4&(0x7f<<28) | x>>5&(0x7f<<35))
+	return t, v, x&0x8080_8080_8080 == 0x0080_8080_8080
+}
+
 // addSample decodes a Sample of either version.
 func addSample(req *route.Request, p []byte) bool {
-	// The usual form: a value, then a time between 1971 and 2109.
-	if len(p) == 16 && p[0] == 1<<3|fixed64 && p[9] == 2<<3|varint {
-		if x := binary.LittleEndian.Uint64(p[8:]) >> 16; x&0x8080_8080_8080 == 0x0080_8080_8080 {
-			t := x&0x7f | x>>1&(0x7f<<7) | x>>2&(0x7f<<14) | x>>3&(0x7f<<21) | x>>4&(0x7f<<28) | x>>5&(0x7f<<35)
-			req.Float(int64(t), math.Float64frombits(binary.LittleEndian.Uint64(p[1:])))
-			return true
-		}
+	if t, v, ok := usualSample(p); ok {
+		req.Float(t, v)
+		return true
 	}
 	var t, v uint64
 	f := fields{data: p}

@@ -120,12 +120,9 @@ type message struct {
 	keyer          *route.Keyer // while it is decoded into a keyed request
 	data           []byte
 	exemplarLabels []labels.Label
-	// These have the labels that the keyer has. In 1.0 they are the first keyedCount fields of a series, and in 2.0 refs.
-	keyedFields []byte
-	keyedSizes  [route.MaxKeyedLabels]uint16
-	keyedCount  int
-	keyedRefs   []uint32
+	keyed          keyedLabels // 1.0 only
 	// 2.0 only.
+	keyedRefs []uint32 // of the labels that the keyer has
 	symbols   []symbol
 	refs      []uint32
 	labelKeys *labelKeys
@@ -234,7 +231,6 @@ func (b *body) decode(req *route.Request) error {
 		return err
 	}
 	b.message.keyer = req.Keyer()
-	b.message.keyedFields, b.message.keyedCount = nil, 0
 	b.message.keyedRefs = b.message.keyedRefs[:0]
 	if b.Version == V2 {
 		err = b.message.decodeV2(req, b.Mode)

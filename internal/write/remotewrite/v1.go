@@ -1,7 +1,6 @@
 package remotewrite
 
 import (
-	"encoding/binary"
 	"math/bits"
 
 	"github.com/prometheus/common/model"
@@ -11,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/keys"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -29,11 +29,15 @@ const (
 )
 
 func (m *message) decodeV1(req *route.Request) error {
+	if m.keyer != nil {
+		m.keyed.Reset(m.keyer.Hasher(), m.keyer.NamesWithRoles(), m.data)
+		m.keyed.special, m.keyed.odd = 0, 0
+	}
 	f := fields{data: m.data}
 	for !req.Full() && f.next() {
 		switch f.tag {
 		case v1Series:
-			if err := m.seriesV1(req, f.bytes(), uint32(f.start)); err != nil {
+			if err := m.seriesV1(req, uint32(f.start), f.from, f.at); err != nil {
 				return err
 			}
 		case v1Metadata:
@@ -47,23 +51,36 @@ func (m *message) decodeV1(req *route.Request) error {
 	return f.err()
 }
 
-func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error {
+// seriesV1 decodes m.data[from:to].
+func (m *message) seriesV1(req *route.Request, token uint32, from, to int) error {
 	// Senders put the labels first, so one hash covers them all.
-	f, keyedLabels := fields{data: data}, 0
+	var end int
 	if m.keyer == nil {
-		f.at = skipShortLabels(data)
+		end = from + skipShortLabels(m.data[from:to])
 	} else {
-		f.at, keyedLabels = m.keyLabels(data)
+		end = m.keyLabels(from, to)
 	}
-	end := f.at
+	const labelOverhead = 4 // bytes that a built label lacks
+	labelBytes := end - from - labelOverhead*m.keyed.Count
+	isKeyed := m.keyer != nil && m.keyed.odd == 0
+	if rest := m.data[end:to]; isKeyed && len(rest) >= 2 && rest[0] == v1Sample && int(rest[1]) == len(rest)-2 {
+		if t, v, ok := usualSample(rest[2:]); ok {
+			req.Series(route.Key{}, token)
+			req.Float(t, v)
+			m.keyer.EndWith(m.keyed.Sum, labelBytes)
+			return nil
+		}
+	}
+
+	f := fields{data: m.data[:to], at: end}
 	more := f.next()
-	isKeyed := m.keyer != nil && (!more || f.tag != v1Label)
 	for ; more && f.tag == v1Label; more = f.next() {
 		end = f.at
+		isKeyed = false
 	}
 	var key route.Key
 	if m.keyer == nil {
-		key = m.hasher.Sum(data[:end])
+		key = m.hasher.Sum(m.data[from:end])
 	}
 	req.Series(key, token)
 
@@ -88,7 +105,7 @@ func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error 
 		}
 	}
 	if isKeyed {
-		m.keyer.End(keyedLabels)
+		m.keyer.EndWith(m.keyed.Sum, labelBytes)
 	}
 	return f.err()
 }
@@ -105,71 +122,33 @@ func skipShortLabels(data []byte) (at int) {
 	return at
 }
 
-// keyLabels gives the keyer the leading labels, as far as they are encoded as senders do. It returns their end and their number.
-func (m *message) keyLabels(data []byte) (at, count int) {
-	last, sizes, lastCount := m.keyedFields, &m.keyedSizes, m.keyedCount
-	for {
-		// One comparison passes over all the labels up to the next that differs from the last series'.
-		for same := commonPrefix(data[at:], last); count < lastCount && int(sizes[count]) <= same; count++ {
-			size := int(sizes[count])
-			same, at, last = same-size, at+size, last[size:]
-		}
-		label, rest, ok := cutField(data[at:], v1Label)
-		if !ok || count == route.MaxKeyedLabels {
-			break
-		}
-		name, valueField, hasName := cutField(label, v1Name)
-		value, extra, hasValue := cutField(valueField, v1Value)
-		if !hasName || len(extra) > 0 || (!hasValue && len(valueField) > 0) {
-			break
-		}
-		m.keyer.Set(count, view(name), view(value), m.keyer.Hasher().Sum(label))
-		if count < lastCount {
-			last = last[sizes[count]:]
-		}
-		sizes[count] = uint16(len(data) - len(rest) - at)
-		at += int(sizes[count])
-		count++
-	}
-	m.keyedFields, m.keyedCount = data, count
-	return at, count
+// keyedLabels is what a keyer has been given of a message's last series.
+type keyedLabels struct {
+	keys.Walker
+	// The positions of the special labels, and of those among them that are not encoded as senders do.
+	special, odd uint64
 }
 
-// commonPrefix returns how many leading bytes are equal.
-func commonPrefix(a, b []byte) (n int) {
-	size := min(len(a), len(b))
-	for ; n+16 <= size; n += 16 {
-		x, y := (*[16]byte)(a[n:n+16]), (*[16]byte)(b[n:n+16])
-		low := binary.LittleEndian.Uint64(x[:8]) ^ binary.LittleEndian.Uint64(y[:8])
-		high := binary.LittleEndian.Uint64(x[8:]) ^ binary.LittleEndian.Uint64(y[8:])
-		if low != 0 {
-			return n + bits.TrailingZeros64(low)/8
-		} else if high != 0 {
-			return n + 8 + bits.TrailingZeros64(high)/8
+// keyLabels gives the keyer the special ones among a series' leading labels, and returns where the leading ones end.
+func (m *message) keyLabels(from, to int) (end int) {
+	k := &m.keyed
+	end = k.Walk(from, to)
+	if k.Special != k.special {
+		m.keyer.Keep(k.Special)
+	}
+	fresh := k.Special & (k.Changed | ^k.special)
+	k.special = k.Special
+	k.odd &= k.Special &^ fresh
+	for ; fresh != 0; fresh &= fresh - 1 {
+		position := bits.TrailingZeros64(fresh)
+		label, key := k.Label(position)
+		if name, value, ok := keys.CutLabel(label); ok {
+			m.keyer.Set(position, view(name), view(value), key)
+		} else {
+			k.odd |= 1 << position
 		}
 	}
-	for n < size && a[n] == b[n] {
-		n++
-	}
-	return n
-}
-
-// cutField cuts off a leading field that has some tag, and a length of up to two bytes in its shortest form.
-func cutField(data []byte, tag byte) (value, rest []byte, ok bool) {
-	if len(data) < 2 || data[0] != tag {
-		return nil, nil, false
-	}
-	from, size := 2, int(data[1])
-	if size >= 0x80 {
-		if len(data) < 3 || data[2]-1 >= 0x7f {
-			return nil, nil, false
-		}
-		from, size = 3, size&0x7f|int(data[2])<<7
-	}
-	if from+size > len(data) {
-		return nil, nil, false
-	}
-	return data[from : from+size], data[from+size:], true
+	return end
 }
 
 func labelV1(encoded []byte) (l labels.Label, ok bool) {

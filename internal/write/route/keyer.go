@@ -32,23 +32,22 @@ type clusterHasher struct {
 }
 
 // MaxKeyedLabels is the most labels that a Keyer takes of one series.
-const MaxKeyedLabels = 64
+const MaxKeyedLabels = keys.MaxLabels
 
 // Keyer finds the key and the shard of one series after another, without building their labels. The key must be that of the
 // labels as they are stored. Wherever that is in doubt, the series is left unplaced, and placeByLabels is the slow twin.
 //
 // Neighbours mostly differ in a label or two. So a decoder sets only the positions that have changed.
 type Keyer struct {
-	req    *Request
-	hasher *clusterHasher // nil unless the request is keyed
-	tenant tenant.ID
-	prefix string // of the tenant's stored names
-	// noted has a bit for the length and first byte of each name that has a role.
-	noted      [32]uint32
-	labelBytes int64 // of all series so far
+	req        *Request
+	hasher     *clusterHasher // nil unless the request is keyed
+	tenant     tenant.ID
+	prefix     string     // of the tenant's stored names
+	noted      keys.Names // those that have a role
+	labelBytes int64      // of all series so far
 
-	labels [MaxKeyedLabels + 1]keyedLabel // zero from count on
-	count  int
+	labels [MaxKeyedLabels + 1]keyedLabel // zero where none is set
+	isSet  uint64                         // a bit for each position
 	size   int
 	sum    Key           // of the labels that are stored as they come
 	byRole [roles]uint64 // a bit for each position
@@ -112,7 +111,7 @@ func (r *Request) Keyer() *Keyer {
 	for _, names := range [...][]string{placing, batch.ReplicaLabels[:], r.replicaLabels} {
 		for _, name := range names {
 			if name != "" {
-				k.noted[len(name)%32] |= 1 << (name[0] % 32)
+				k.noted.Add(name)
 			}
 		}
 	}
@@ -124,15 +123,17 @@ func (r *Request) isKeyed() bool { return r.keyer.hasher != nil }
 // Hasher returns the one from which the keys of labels must come.
 func (k *Keyer) Hasher() Hasher { return k.hasher.Hasher }
 
-// Set replaces the label at a position, which is at most the number of those that the series has so far. key is as by
-// Hasher.Label. The strings must last until Resolve.
+// NamesWithRoles has every name of which the Keyer needs more than its label's key.
+func (k *Keyer) NamesWithRoles() *keys.Names { return &k.noted }
+
+// Set replaces the label at a position. key is as by Hasher.Label. The strings must last until Resolve.
 func (k *Keyer) Set(position int, name, value string, key Key) {
 	l := &k.labels[position]
-	k.clear(l, position)
-	k.count = max(k.count, position+1)
+	k.takeOut(l, position)
+	k.isSet |= 1 << position
 	k.size += len(name) + len(value)
 	l.Name, l.Value, l.key, l.role = name, value, key, noRole
-	if name == "" || value == "" || k.noted[len(name)%32]>>(name[0]%32)&1 != 0 {
+	if name == "" || value == "" || k.noted.MayHave(name) {
 		k.giveRole(l)
 		k.byRole[l.role] |= 1 << position
 		k.changed |= 1 << l.role
@@ -140,11 +141,21 @@ func (k *Keyer) Set(position int, name, value string, key Key) {
 	k.sum = k.sum.Plus(l.key)
 }
 
-func (k *Keyer) clear(l *keyedLabel, position int) {
+func (k *Keyer) takeOut(l *keyedLabel, position int) {
 	k.sum = k.sum.Minus(l.key)
 	k.size -= len(l.Name) + len(l.Value)
 	k.byRole[l.role] &^= 1 << position
 	k.changed |= 1 << l.role
+}
+
+// Keep removes the labels that are not at some positions, which are a bit each.
+func (k *Keyer) Keep(positions uint64) {
+	for others := k.isSet &^ positions; others != 0; others &= others - 1 {
+		position := bits.TrailingZeros64(others)
+		k.takeOut(&k.labels[position], position)
+		k.labels[position] = keyedLabel{}
+	}
+	k.isSet &= positions
 }
 
 func (k *Keyer) giveRole(l *keyedLabel) {
@@ -166,10 +177,13 @@ func (k *Keyer) giveRole(l *keyedLabel) {
 
 // End gives the request's current series the labels at the first count positions. Without it, the series is left unplaced.
 func (k *Keyer) End(count int) {
-	for ; k.count > count; k.count-- {
-		k.clear(&k.labels[k.count-1], k.count-1)
-		k.labels[k.count-1] = keyedLabel{}
-	}
+	k.Keep(1<<count - 1)
+	k.EndWith(Key{}, k.size+2*count)
+}
+
+// EndWith is End for all labels that are set, and for others that have no role and whose keys have some sum. labelBytes is
+// about what all of them take once they are built.
+func (k *Keyer) EndWith(others Key, labelBytes int) {
 	if k.changed&placingRoles != 0 {
 		k.isPlaced = k.placeSource()
 	}
@@ -177,9 +191,9 @@ func (k *Keyer) End(count int) {
 		k.hasStream = k.keyStream()
 	}
 	k.changed = 0
-	k.labelBytes += int64(k.size + 2*count)
+	k.labelBytes += int64(labelBytes)
 	if s := &k.req.series[len(k.req.series)-1]; k.isPlaced && k.hasStream {
-		s.key = k.sum.Plus(k.storedNameKey).Plus(k.streamKey)
+		s.key = others.Plus(k.sum).Plus(k.storedNameKey).Plus(k.streamKey)
 		s.place = place{byKey, k.shard}
 		s.spared = k.isSpared
 	}

@@ -85,7 +85,7 @@ func (k *Keyer) take(lset labels.Labels) {
 	}
 	position := 0
 	lset.Range(func(l labels.Label) {
-		if position >= k.count || l != k.labels[position].Label {
+		if l != k.labels[position].Label {
 			k.Set(position, l.Name, l.Value, k.hasher.Label(l.Name, l.Value))
 		}
 		position++
