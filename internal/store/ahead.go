@@ -86,13 +86,8 @@ func (l *liveSet) appendSeriesLines(lines []uintptr, floats []batch.Float) []uin
 	return lines
 }
 
-// PrefetchPosition brings what Position reads into the cache. A tick has entries for hundreds of shards, and each miss that
+// Prefetch brings what any Apply reads into the cache. A tick has entries for hundreds of shards, and each miss that
 // is taken by itself costs as much as a sample.
-func (sh *Shard) PrefetchPosition() {
-	lane.Prefetch([]uintptr{uintptr(unsafe.Pointer(&sh.mu)), uintptr(unsafe.Pointer(&sh.history.Last))})
-}
-
-// Prefetch does so with what any Apply reads.
 func (sh *Shard) Prefetch() {
 	lane.PrefetchAll(unsafe.Slice((*byte)(unsafe.Pointer(sh)), unsafe.Sizeof(*sh)))
 }

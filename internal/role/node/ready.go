@@ -22,7 +22,7 @@ func readiness(self cluster.ID, agent *member.Agent, shards *host.Host) func(con
 		behind := 0
 		for i, s := range m.Shards {
 			if slices.Contains(s.Replicas, self) && s.Joining != self {
-				if _, _, ok := shards.BeginRead(cluster.ShardID(i)); !ok {
+				if !shards.MayRead(cluster.ShardID(i)) {
 					behind++
 				}
 			}
@@ -40,7 +40,7 @@ func servesAny(m *cluster.Map, shards *host.Host) bool {
 		return false
 	}
 	for i := range m.Shards {
-		if _, _, ok := shards.BeginRead(cluster.ShardID(i)); ok {
+		if shards.MayRead(cluster.ShardID(i)) {
 			return true
 		}
 	}

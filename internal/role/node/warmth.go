@@ -30,6 +30,5 @@ func (r warmthReporter) takenOver() map[cluster.ShardID]uint64 {
 }
 
 func (r warmthReporter) lacksLease(id cluster.ShardID) bool {
-	_, _, mayRead := r.shards.BeginRead(id)
-	return !mayRead
+	return !r.shards.MayRead(id)
 }

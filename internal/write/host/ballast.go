@@ -63,7 +63,7 @@ func (h *Host) hasSilentShard() bool {
 		return false
 	}
 	for id := range cluster.ShardID(len(m.Shards)) {
-		if _, _, answers := h.BeginRead(id); !answers && m.Shards[id].View.Has(h.cfg.ID) {
+		if !h.MayRead(id) && m.Shards[id].View.Has(h.cfg.ID) {
 			return true
 		}
 	}

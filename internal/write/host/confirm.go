@@ -81,7 +81,7 @@ func (h *Host) Await(ctx context.Context, since time.Duration, ids ...cluster.Sh
 	defer late.Stop()
 	for len(ids) > 0 {
 		arrived := h.arrivals.wait()
-		if _, _, leased := h.BeginRead(ids[0]); !leased || h.Confirmed(since, ids[0]) {
+		if !h.MayRead(ids[0]) || h.Confirmed(since, ids[0]) {
 			ids = ids[1:]
 			continue
 		}

@@ -2,7 +2,6 @@ package host
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,13 +16,13 @@ import (
 )
 
 const (
-	bytesPerWorker = 32 << 10 // of entries: about 2 ms of applying, which is worth waking a thread and taking a second core from reads
-	entryOverhead  = 64       // what an entry costs beyond its bytes, in bytes
-	fetchBytes     = 2 << 20  // read back for lagging peers in one Work
-	diskRetry      = 250 * time.Millisecond
+	entryOverhead = 64      // what an entry costs beyond its bytes, in bytes
+	fetchBytes    = 2 << 20 // read back for lagging peers in one Work
+	diskRetry     = 250 * time.Millisecond
 )
 
-// runDisk does the protocol's Work. What arrives during one makes up the next, so load makes the batches larger.
+// runDisk logs the protocol's Work. What arrives during one sync makes up the next, so load makes the batches larger.
+// It never waits for a shard: the applier has the tasks meanwhile, and for as long as each needs.
 func (h *Host) runDisk() {
 	var records []wal.Record
 	for h.await(h.workReady) {
@@ -32,91 +31,29 @@ func (h *Host) runDisk() {
 		if w == nil {
 			continue
 		}
-		var weight int
-		records, weight = h.prepare(w.Tasks, records[:0])
-		finished := h.applyRemovals(w.Tasks)
-		apply := func(i int) {
-			if i+1 < len(w.Tasks) {
-				if next := h.Held(w.Tasks[i+1].Shard); next != nil {
-					next.Prefetch()
-				}
-			}
-			if t := &w.Tasks[i]; !t.Late {
-				h.applyTask(t)
-			}
-		}
-		if workers := h.workers(w.Tasks, weight); workers == 0 {
-			inParallel(len(w.Tasks), 1, apply)
-			h.appendDurably(records)
-		} else {
-			var applying sync.WaitGroup
-			applying.Go(func() { inParallel(len(w.Tasks), workers, apply) })
-			h.appendDurably(records)
-			applying.Wait()
-		}
+		h.drop(w.Tasks)
+		h.applier.begin(w.Tasks)
+		records = appendRecords(records[:0], w.Tasks)
+		h.appendDurably(records)
 		clear(records)
 		h.fetch(w.Fetches)
-		h.step(func(n *replica.Node) { n.Finish(w) })
-		finished()
-	}
-}
-
-// applyRemovals starts the tasks that delete samples or clear a moved metric away, and marks them Late. One that was not
-// prepared rewrites its shard's files, which the other shards must not wait for.
-// Call finished once their Work is.
-func (h *Host) applyRemovals(tasks []replica.Task) (finished func()) {
-	var work sync.WaitGroup
-	work.Add(1)
-	for i := range tasks {
-		if !slices.ContainsFunc(tasks[i].Entries, func(e replica.Entry) bool { return batch.Removes(e.Data) || batch.IsSlowStep(e.Data) }) {
-			continue
-		}
-		tasks[i].Late = true
-		t := tasks[i]
-		h.running.Go(func() {
-			h.removing <- struct{}{}
-			h.applyTask(&t)
-			<-h.removing
-			work.Wait()
-			h.step(func(n *replica.Node) { n.FinishLate(&t) })
+		h.step(func(n *replica.Node) {
+			h.applier.noteLogged()
+			n.Finish(w)
 		})
 	}
-	return work.Done
 }
 
-// prepare deletes the shards that are to go, lists the records to log, and weighs the rest of the tasks in bytes.
-func (h *Host) prepare(tasks []replica.Task, records []wal.Record) (_ []wal.Record, weight int) {
-	h.drop(tasks)
-	for i := range tasks {
-		if sh := h.Held(tasks[i].Shard); sh != nil {
-			sh.PrefetchPosition()
-		}
-	}
+func appendRecords(records []wal.Record, tasks []replica.Task) []wal.Record {
 	for i := range tasks {
 		t := &tasks[i]
-		s := h.slots.get(t.Shard)
-		if sh := s.held.Load(); sh == nil || sh.Position() != t.After {
-			weight += bytesPerWorker
-		}
 		prev := t.After.Epoch
 		for _, e := range t.Entries {
 			records = append(records, wal.Record{Shard: t.Shard, Pos: e.Pos, PrevEpoch: prev, Commit: min(t.Commit, e.Pos.Index), Data: e.Data})
-			prev, weight = e.Pos.Epoch, weight+len(e.Data)+entryOverhead
+			prev = e.Pos.Epoch
 		}
 	}
-	return records, weight
-}
-
-// workers returns how many goroutines the tasks are worth. One that opens its shard again waits for an
-// fsync and not for a core.
-func (h *Host) workers(tasks []replica.Task, weight int) int {
-	waiting := 0
-	for i := range tasks {
-		if sh := h.slots.get(tasks[i].Shard).held.Load(); sh != nil && sh.Position().Index > tasks[i].After.Index {
-			waiting++
-		}
-	}
-	return max(min(weight/bytesPerWorker, runtime.GOMAXPROCS(0)), min(waiting, opensAtOnce))
+	return records
 }
 
 // persist calls f until it succeeds or the host closes. Meanwhile the Work is unfinished, so nothing is acknowledged,
@@ -164,6 +101,7 @@ func (h *Host) drop(tasks []replica.Task) {
 	for i := range tasks {
 		if tasks[i].Drop {
 			s := h.slots.get(tasks[i].Shard)
+			h.catchUp(s)
 			s.files.Lock() // no one else holds two
 			defer s.files.Unlock()
 			s.holdLocked(nil)
@@ -180,22 +118,18 @@ func (h *Host) drop(tasks []replica.Task) {
 }
 
 func (h *Host) applyTask(t *replica.Task) {
+	s := h.slots.get(t.Shard)
+	h.catchUp(s)
 	if t.Drop && len(t.Entries) == 0 {
 		return
 	}
-	s := h.slots.get(t.Shard)
-	sh, err := h.bringTo(s, t.After)
-	if s.permit.Load() != nil {
-		s.counter.isCurrent.Store(true)
+	if s.deferred.takeFailure(s.copies.Load()) { // Opening the shard again would show reads its checkpoint.
+		t.Failed = true
+		return
 	}
-	for i := 0; err == nil && i < len(t.Entries); i++ {
-		e := &t.Entries[i]
-		if w, ok := e.Client.(*pending); ok {
-			w.pos = e.Pos
-			s.counter.during(w.room, func() { err = h.apply(s.id, sh, e.Pos, e.Data, &w.result) })
-		} else {
-			err = h.apply(s.id, sh, e.Pos, e.Data, nil)
-		}
+	sh, err := h.bringTo(s, t.After)
+	if err == nil {
+		err = h.applyEntries(s, sh, t.Entries)
 	}
 	t.Failed = err != nil
 	if errors.Is(err, store.ErrDisk) {
@@ -203,9 +137,22 @@ func (h *Host) applyTask(t *replica.Task) {
 	} else if t.Failed {
 		h.giveUp(s, err)
 	}
-	if !h.applied.Load() {
-		h.applied.Store(true)
+}
+
+func (h *Host) applyEntries(s *slot, sh *store.Shard, entries []replica.Entry) (err error) {
+	if s.permit.Load() != nil && !s.counter.isCurrent.Load() {
+		s.counter.isCurrent.Store(true)
 	}
+	for i := 0; err == nil && i < len(entries); i++ {
+		e := &entries[i]
+		if w, ok := e.Client.(*pending); ok {
+			w.pos = e.Pos
+			s.counter.during(w.room, func() { err = h.apply(s.id, sh, e.Pos, e.Data, &w.result) })
+		} else {
+			err = h.apply(s.id, sh, e.Pos, e.Data, nil)
+		}
+	}
+	return err
 }
 
 // apply waits for the disk if the entry needs it. At start-up it fails instead, as it does if the shard is better copied.

@@ -1,7 +1,8 @@
 // Package host runs the replication protocol on a node: it gives package replica a clock, sockets, the write-ahead log
 // and the store, and it checkpoints, sweeps and copies shards.
 //
-// A write that it answers as Committed is on the disk of every in-sync replica and visible there. A read between a
+// A write that it answers as Committed is on the disk of every in-sync replica, and visible there to
+// BeginRead. A read between a
 // BeginRead and an EndRead that both succeed has seen every write that was answered so before it began, if clocks keep
 // time, and whatever they do if it was Confirmed in between. The Host is the store's
 // only writer, and the only one to open, drop or import its shards.
@@ -113,17 +114,17 @@ type Host struct {
 	exemplars  exemplarRooms
 	copies     copier
 	gatherer   gatherer
+	applier    applier
 	arrivals   arrivals
 	mover      mover
 	objection  objection
 	ticketBase uint64
-	clock      *alarm      // for ticks
-	reminder   *alarm      // for the gatherer
-	applied    atomic.Bool // some task has been applied since the last tick
-	frames     sync.Pool   // of *replica.Frame
-	resolvers  sync.Pool   // of *keys.Resolver
-	mergers    sync.Pool   // of *merger
-	memories   sync.Pool   // of *callMemory
+	clock      *alarm    // for ticks
+	reminder   *alarm    // for the gatherer
+	frames     sync.Pool // of *replica.Frame
+	resolvers  sync.Pool // of *keys.Resolver
+	mergers    sync.Pool // of *merger
+	memories   sync.Pool // of *callMemory
 
 	checkpointLog rate.Sometimes // a full disk fails every shard
 	unmappedAt    atomic.Int64   // a time.Duration
@@ -133,6 +134,8 @@ type Host struct {
 	diskFailure   atomic.Pointer[diskFailure]
 	redoFailure   atomic.Pointer[error]
 	damages       atomic.Int64
+
+	deferredWeight atomic.Int64 // of all slots
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -178,6 +181,7 @@ func Start(cfg Config) (*Host, error) {
 	h.resolvers.New = func() any { return new(keys.Resolver) }
 	h.memories.New = func() any { return new(callMemory) }
 	h.mergers.New = func() any { return new(merger) }
+	h.applier.init(h)
 	h.limit.Store(cfg.MaxLogBytes)
 	h.ballast.path = cfg.BallastFile
 	h.checkpointLog.Interval = checkpointRetry
@@ -248,6 +252,7 @@ func (h *Host) Close() error {
 }
 
 // BeginRead returns a shard to read, and a ticket for EndRead. It fails if this replica may be missing a committed write.
+// On a backup it first applies the entries that are deferred.
 func (h *Host) BeginRead(id cluster.ShardID) (*store.Shard, uint64, bool) {
 	s := h.slots.find(id)
 	if s == nil {
@@ -257,8 +262,19 @@ func (h *Host) BeginRead(id cluster.ShardID) (*store.Shard, uint64, bool) {
 	if p == nil || !p.Valid(h.now()) {
 		return nil, 0, false
 	}
+	h.catchUp(s)
 	sh := s.held.Load()
 	return sh, p.Ticket, sh != nil
+}
+
+// MayRead reports whether BeginRead would succeed. It never waits.
+func (h *Host) MayRead(id cluster.ShardID) bool {
+	s := h.slots.find(id)
+	if s == nil {
+		return false
+	}
+	p := s.permit.Load()
+	return p != nil && p.Valid(h.now()) && s.held.Load() != nil
 }
 
 // EndRead reports whether what was read since BeginRead may be used.
@@ -276,7 +292,8 @@ func (h *Host) EndRead(id cluster.ShardID, ticket uint64) bool {
 	return false
 }
 
-// Held returns the open copy of a shard, even while it catches up, or nil. A reload gives a new pointer.
+// Held returns the open copy of a shard, or nil. It may lack acknowledged writes, even on a replica that is in sync.
+// A reload gives a new pointer.
 func (h *Host) Held(id cluster.ShardID) *store.Shard {
 	if s := h.slots.find(id); s != nil {
 		return s.held.Load()

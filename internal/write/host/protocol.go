@@ -140,9 +140,6 @@ func (h *Host) tickLocked(n *replica.Node) {
 	} else {
 		h.clock.set(pulse.Until(replica.TickEvery))
 	}
-	if h.applied.Swap(false) {
-		n.Progress()
-	}
 	// A peer is often ahead for a moment, so only what a tick finds is worth a request.
 	h.tickedAt = h.now()
 	h.worked = false
@@ -251,9 +248,15 @@ func (e env) Resolve(client any, status batch.Status, epoch uint32, cause string
 
 func (e env) Copy(id cluster.ShardID, from cluster.ID) {
 	if from == replica.FromBucket {
-		e.h.running.Go(func() { e.h.seedShard(id) })
+		e.h.running.Go(func() {
+			e.h.catchUp(e.h.slots.get(id))
+			e.h.seedShard(id)
+		})
 		return
 	}
 	h, source, name := e.h, e.h.m.Members[from], e.h.m.Cluster
-	h.running.Go(func() { h.copyShard(name, id, source) })
+	h.running.Go(func() {
+		h.catchUp(h.slots.get(id))
+		h.copyShard(name, id, source)
+	})
 }

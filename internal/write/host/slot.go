@@ -23,6 +23,7 @@ type slot struct {
 	adopted  atomic.Pointer[adopted]
 	counter  shardCounter
 	keys     slotKeys
+	deferred deferred
 
 	importing     sync.Mutex // held from the start of a copy to its end, and to forfeit the files; taken before files
 	checkpointing sync.Mutex // held from the start of a checkpoint to its end; taken before files
@@ -46,6 +47,13 @@ func (s *slot) holdLocked(sh *store.Shard) {
 	s.counter.replace(s.held.Swap(sh), sh)
 	if sh != nil {
 		s.durable.Store(sh.Durable().Index)
+	}
+}
+
+// prefetch brings what applying an entry reads first into the cache.
+func (s *slot) prefetch() {
+	if sh := s.held.Load(); sh != nil {
+		sh.Prefetch()
 	}
 }
 

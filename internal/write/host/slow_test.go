@@ -92,12 +92,31 @@ func copiesWhileFull(t *testing.T, slots func(*Host) chan struct{}) {
 
 func TestShardsThatMustBeReloadedWaitForTheirFsyncsAtOnce(t *testing.T) {
 	t.Parallel()
-	r := checkpointed(t, opensAtOnce)
+	r := newRig(t, 1, opensAtOnce, nil)
+	r.write()
+	h := r.host(0)
 	var tasks []replica.Task
-	for _, s := range r.host(0).slots.all() {
+	for _, s := range h.slots.all() {
+		require.NoError(t, h.CheckpointThrough(s.id, s.held.Load().Position()))
 		tasks = append(tasks, replica.Task{Shard: s.id, After: s.held.Load().Position()})
 	}
-	require.Less(t, r.host(0).workers(tasks, 0), 2)
 	r.write()
-	require.Equal(t, opensAtOnce, r.host(0).workers(tasks, 0))
+	var waiting atomic.Int64
+	all, giveUp := make(chan struct{}), time.Now().Add(time.Minute)
+	r.nodes[0].onSyncDir.Store(new(func(string) {
+		if waiting.Add(1) == opensAtOnce {
+			close(all)
+		}
+		select {
+		case <-all:
+		case <-time.After(time.Until(giveUp)):
+			assert.Fail(t, "an fsync had to end before another began")
+		}
+	}))
+	var alone applier // whose tasks the protocol never hears of, since their Work is never logged
+	alone.init(h)
+	alone.begin(tasks)
+	r.eventually("every shard has opened again", func() bool {
+		return waiting.Load() >= opensAtOnce && len(alone.reopening) == 0
+	})
 }

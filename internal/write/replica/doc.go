@@ -8,7 +8,8 @@
 //
 // # What it guarantees
 //
-// A write that resolves as Committed is durable on, and applied by, every member of the shard's view. A read made under
+// A write that resolves as Committed is durable on every member of the shard's view. The primary has applied it, and the
+// others do so before their next read (Task.MayDefer). A read made under
 // a Permit that is afterwards Confirmed since its beginning has seen every write that was committed before that. Both hold
 // under any crashes, pauses, partitions and clocks, while at most one member of a view has lost data. A Permit that is
 // only Valid does as well if clock rates differ by under 5%.

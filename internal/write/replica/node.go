@@ -43,7 +43,7 @@ type Env interface {
 	// Permit publishes the right to read a shard, or with nil withdraws it. Readers must see it before it returns.
 	Permit(id cluster.ShardID, p *Permit)
 	// Resolve gives the outcome of a Submit, exactly once. If it has committed, every process that has a Permit in epoch or a
-	// later one has applied it. That may be later than the epoch of its position. cause explains a refusal.
+	// later one shows it to reads. That may be later than the epoch of its position. cause explains a refusal.
 	Resolve(client any, status batch.Status, epoch uint32, cause string)
 	// Copy starts to replace a shard with a peer's checkpoint. No Work touches the shard until the caller calls Copied.
 	Copy(id cluster.ShardID, from cluster.ID)
@@ -94,10 +94,9 @@ type Node struct {
 	working    bool
 	replaying  bool          // the Work after the last has entries that we had missed
 	workBegan  time.Duration // on now
-	workSince  time.Duration // it last made progress
+	workSince  time.Duration // the same, on awake
 	pace       pace
-	late       int           // tasks that have outlasted their Works
-	lateSince  time.Duration // they last made progress
+	late       lateTasks
 	unfitUntil time.Duration
 	leaving    bool
 }
@@ -149,18 +148,19 @@ func (n *Node) Tick() {
 	n.now = n.env.Now()
 	n.awake += min(n.now-n.lastTick, 2*TickEvery)
 	n.lastTick = n.now
-	if (n.working && n.awake-n.workSince >= stallAfter) || (n.late > 0 && n.awake-n.lateSince >= stallAfter) {
+	if n.hangs() {
 		n.Strained()
 	}
 	n.pace.expire(n.awake)
 	n.surveyLinks()
 	for _, p := range n.peers {
 		if !n.working && len(n.queued) == 0 {
-			p.in.drained = p.in.received // entries that were ignored never reach a Work
+			p.in.taken = p.in.received // entries that were ignored never reach a Work
 		}
 		n.gauge(p)
 		p.urgent = p.urgent || (p.active && n.now-p.lastSent >= n.beatFor(p)-TickEvery/2)
 	}
+	n.reportDrained()
 	for _, s := range n.shards {
 		n.expireWrites(s)
 		n.announceCommit(s)

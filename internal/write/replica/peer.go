@@ -45,6 +45,7 @@ type inbound struct {
 	open              bool
 	next              uint64
 	received, drained uint64 // bytes of entries
+	taken             uint64 // what received was when the last finished Work began
 	progress          uint64 // counts the calls of Arriving
 }
 

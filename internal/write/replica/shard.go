@@ -31,7 +31,7 @@ type shard struct {
 	log     History
 	commit  uint64 // log.base <= commit <= log.last
 	ticked  uint64 // commit at the last Tick
-	done    uint64 // durable and applied; meaningful only if applied
+	done    uint64 // durable, and applied or deferred; meaningful only if applied
 	applied bool   // the store holds a prefix of log, through done
 	edition uint64 // counts the changes to log that were not appends
 
@@ -56,7 +56,8 @@ type shard struct {
 	writes  []write
 	stalled bool // writes in the log have timed out, and nothing has committed since
 	permit  *Permit
-	task    Task // for the next Work, if queued
+	task    Task     // for the next Work, if queued
+	overdue *overdue // that counts its late task, or nil
 
 	troubleSince time.Duration // when the primary was last seen in order
 	reported     cluster.Position

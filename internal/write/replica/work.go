@@ -21,13 +21,21 @@ type Entry struct {
 //  1. make the log end at After, and bring the store to After, from its checkpoint if it is further on;
 //  2. append Entries to the log, durably, and apply them.
 //
-// The two may overlap in time, as may the tasks of different shards.
+// The two may overlap in time, as may the tasks of different shards. Finish waits only for the log, if the caller
+// marks the task Late or may defer it.
 type Task struct {
 	Shard   cluster.ShardID
 	After   cluster.Position
 	Entries []Entry
 	Commit  uint64 // an index that is known to have committed, for Found.Commit after a restart
 	Drop    bool   // first delete the shard; if there are no Entries, leave it deleted
+
+	// MayDefer says that the store is at After, and that nobody waits for the results, as on a backup. The caller may then
+	// finish the task with its entries unapplied, if it applies them before the shard's next read, task or copy.
+	// If that fails, it calls Recheck.
+	MayDefer bool
+	// Missed says that the entries have committed without this node, so no write waits for them.
+	Missed bool
 
 	Failed bool // set by the caller: the store's copy is unusable
 	// Late is set by the caller if the entries are in the log, but are still being applied. It then calls FinishLate.
@@ -58,7 +66,7 @@ type Work struct {
 	drains []drain
 }
 
-// drain is how much of a peer's stream will have been dealt with when a Work is finished.
+// drain is how much of a peer's stream had come when a Work began.
 type drain struct {
 	peer          *peer
 	stream, bytes uint64
@@ -104,6 +112,12 @@ func (l *link) fetchable() bool {
 // heldBack reports whether a shard's next task waits for its last, so that the log on disk stays behind ours.
 func (s *shard) heldBack() bool { return s.queued && s.inWork }
 
+// mayDefer is Task.MayDefer of the queued task. A copy that is catching up must show that it can apply its entries.
+func (s *shard) mayDefer() bool {
+	isBackup := s.lead == nil && s.member && s.trusted
+	return isBackup && s.applied && s.done == s.task.After.Index && !s.task.Drop
+}
+
 // HasWork reports whether TakeWork would return any.
 func (n *Node) HasWork() bool {
 	return !n.working && (slices.ContainsFunc(n.queued, func(s *shard) bool { return !s.heldBack() }) || slices.ContainsFunc(n.behind, (*link).fetchable))
@@ -120,6 +134,8 @@ func (n *Node) TakeWork() *Work {
 		if !s.heldBack() {
 			s.task.Commit = s.commit
 			s.task.edition = s.edition
+			s.task.MayDefer = s.mayDefer()
+			s.task.Missed = !s.member && len(s.task.Entries) > 0 && s.commit >= s.log.last.Index
 			w.Tasks = append(w.Tasks, s.task)
 			s.task = Task{}
 			s.queued = false
@@ -140,36 +156,31 @@ func (n *Node) TakeWork() *Work {
 		}
 	}
 	for _, p := range n.peers {
-		if p.in.received != p.in.drained {
+		if p.in.received != p.in.taken {
 			w.drains = append(w.drains, drain{p, p.in.want, p.in.received})
 		}
 	}
 	return w
 }
 
-// Progress says that the Work in hand is moving. One that takes long because the machine is busy is not a stall.
-func (n *Node) Progress() { n.workSince = n.awake }
-
-// Finish says that a Work is done: what it appended is durable, and readers of the store see what it applied.
+// Finish says that a Work is done: what it appended is durable, and readers of the store see the tasks that are not Late.
 func (n *Node) Finish(w *Work) {
 	n.now = n.env.Now()
 	n.working = false
+	var late *overdue
+	for i := range w.Tasks {
+		if t := &w.Tasks[i]; t.Late {
+			late = n.noteLate(t, late)
+		} else {
+			n.finishTask(t)
+		}
+	}
 	for _, d := range w.drains {
 		if in := &d.peer.in; in.want == d.stream {
-			in.drained = d.bytes
-			d.peer.urgent = true
+			in.taken = d.bytes
 		}
 	}
-	for i := range w.Tasks {
-		if t := &w.Tasks[i]; !t.Late {
-			n.finishTask(t)
-		} else {
-			n.late++
-			if n.late == 1 {
-				n.lateSince = n.awake
-			}
-		}
-	}
+	n.reportDrained()
 	if len(w.Tasks) > 0 {
 		n.pace.note(n.now-n.workBegan, n.awake)
 	}
@@ -184,11 +195,11 @@ func (n *Node) Finish(w *Work) {
 	n.reviewDirty()
 }
 
-// FinishLate says that a task which Finish found Late is done.
-func (n *Node) FinishLate(t *Task) {
-	n.now, n.late, n.lateSince = n.env.Now(), n.late-1, n.awake
-	n.finishTask(t)
-	n.reviewDirty()
+// Recheck gives a shard a task, so that the caller can report as Failed that deferred entries did not apply.
+func (n *Node) Recheck(id cluster.ShardID) {
+	if s := n.find(id); s != nil && s.applied && !s.copying {
+		n.enqueue(s)
+	}
 }
 
 func (n *Node) finishTask(t *Task) {

@@ -112,8 +112,12 @@ func (p *process) checkRead(id cluster.ShardID) {
 	if p.answers(id) && p.w.ledgers[id].undone(p.stores[id], p.m.Shards[id].View.Epoch) {
 		p.w.failf("shard %d: %s would answer without the lost deletions", id, p.id)
 	}
-	if acked := p.w.ledgers[id].acked; !p.w.badClocks && p.answers(id) && !p.stores[id].holds(acked) {
-		p.w.failf("shard %d: stale read: %s would answer from %v, though %v is acknowledged", id, p.id, p.stores[id].position(), acked.pos)
+	read := p.stores[id]
+	if p.w.bugs.skipCatchUp {
+		read = p.applied(id)
+	}
+	if acked := p.w.ledgers[id].acked; !p.w.badClocks && p.answers(id) && !read.holds(acked) {
+		p.w.failf("shard %d: stale read: %s would answer from %v, though %v is acknowledged", id, p.id, read.position(), acked.pos)
 	}
 }
 

@@ -49,6 +49,7 @@ type process struct {
 	open      []bool
 	damaged   []bool
 	forfeited []bool // and not copied since
+	deferrals []deferral
 	permits   []*replica.Permit
 
 	lost, stillUntil time.Duration // how long its clock has stood still, and until when
@@ -80,6 +81,7 @@ func (n *node) start() {
 	p := &process{
 		node: n, born: w.now, logs: make([]shardLog, shards), stores: slices.Clone(n.disk.checkpoints),
 		open: make([]bool, shards), damaged: make([]bool, shards), forfeited: make([]bool, shards), permits: make([]*replica.Permit, shards),
+		deferrals: make([]deferral, shards),
 	}
 	n.proc, n.pausedUntil = p, 0
 	var found []replica.Found
@@ -200,7 +202,7 @@ func (p *process) startProposal() {
 	})
 }
 
-// startWork applies and syncs side by side, and finishes when both are done.
+// startWork applies and syncs side by side. It finishes when both are done, but for the tasks that are late or deferred.
 func (p *process) startWork() {
 	work, w := p.core.TakeWork(), p.w
 	if work == nil {
@@ -211,6 +213,7 @@ func (p *process) startWork() {
 		if t.Drop {
 			w.note("discard", p.id, t.Shard)
 			p.forfeited[t.Shard] = false
+			p.deferrals[t.Shard] = deferral{}
 			p.logs[t.Shard], p.stores[t.Shard], p.open[t.Shard], p.disk.checkpoints[t.Shard] = nil, nil, false, nil
 		}
 		prev := t.After.Epoch
@@ -257,7 +260,12 @@ func (p *process) applyTasks(tasks []replica.Task) {
 		if t.Late || (t.Drop && len(t.Entries) == 0) {
 			continue
 		}
-		t.Failed = p.forfeited[t.Shard]
+		if p.maybeDefer(t) {
+			continue
+		}
+		p.catchUp(t.Shard)
+		t.Failed = p.forfeited[t.Shard] || p.deferrals[t.Shard].failed
+		p.deferrals[t.Shard].failed = false
 		if t.Failed {
 			continue
 		}
@@ -313,7 +321,7 @@ func (p *process) fetch(fetches []replica.Fetch) {
 }
 
 func (p *process) checkpoint(id cluster.ShardID) {
-	s := p.stores[id]
+	s := p.applied(id)
 	p.after(p.w.between(0, 500*ms), func() {
 		if p.isFull() {
 			p.w.note("no room for a checkpoint", p.id, id)
@@ -382,6 +390,7 @@ func (p *process) Refresh() {
 
 func (p *process) Copy(id cluster.ShardID, from cluster.ID) {
 	w, source := p.w, p.w.node(from)
+	p.deferrals[id].lags = false
 	if q := source.proc; q != nil {
 		q.checkpoint(id)
 	}
@@ -401,6 +410,7 @@ func (p *process) Copy(id cluster.ShardID, from cluster.ID) {
 			w.note("copy", p.id, id, s.position())
 			p.disk.checkpoints[id], p.stores[id], p.open[id], p.logs[id] = s, s, true, nil
 			p.damaged[id], p.forfeited[id] = false, false
+			p.deferrals[id] = deferral{}
 			p.core.Copied(id, s.position(), true)
 		})
 	})

@@ -89,6 +89,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		symptom string
 	}{
 		{"acknowledging before fsync", bugs{ackBeforeSync: true}, "acknowledged while durable on"},
+		{"reading a backup that has deferred entries", bugs{skipCatchUp: true}, "stale read"},
 		{"skipping the lease check", bugs{skipLeaseCheck: true}, "stale read"},
 		{"reusing a log position after a failover", bugs{reuseEpoch: true}, "was reused"},
 		{"reusing a log position after a restart", bugs{trustRestarted: true}, "was reused"},

@@ -16,6 +16,7 @@ const ms = time.Millisecond
 // bugs are mistakes made around the unchanged protocol, which the checks must catch.
 type bugs struct {
 	ackBeforeSync   bool // the host reports a Work finished while its fsync is still to come
+	skipCatchUp     bool // a reader leaves a backup's deferred entries unapplied
 	skipLeaseCheck  bool // a reader takes any permit, valid or not
 	reuseEpoch      bool // the controller lets a failover keep the epoch number that another has just taken
 	trustRestarted  bool // a process keeps the tokens of its last life, and so goes on leading its epoch

@@ -20,6 +20,14 @@ func (s *Service) news(b []byte, answer func([]byte, error)) {
 		answer(nil, fault.Refused("%w", err))
 		return
 	}
+	if s.cfg.Lags != nil && s.cfg.Lags(req.Shard) {
+		go s.tellNews(req, answer)
+	} else {
+		s.tellNews(req, answer)
+	}
+}
+
+func (s *Service) tellNews(req shardapi.NewsRequest, answer func([]byte, error)) {
 	sh, ticket, ok := s.cfg.Shards.BeginRead(req.Shard)
 	if !ok {
 		answer(nil, errNoLease)

@@ -74,6 +74,8 @@ type Config struct {
 	Peers     Peers // nil if the shards have no other copy
 	Plans     Plans
 	Summaries Summaries // nil if the node keeps none
+	// Lags, if set, reports whether Shards.BeginRead might wait.
+	Lags func(cluster.ShardID) bool
 	// Started is since when this process has had the data folder to itself. The default is now.
 	Started time.Time
 	// Map, if set, gives the cluster's map, or nil.
