@@ -116,6 +116,7 @@ type Host struct {
 	gatherer   gatherer
 	applier    applier
 	arrivals   arrivals
+	permits    permitList
 	mover      mover
 	objection  objection
 	ticketBase uint64
@@ -246,6 +247,7 @@ func (h *Host) Close() error {
 	for _, s := range h.slots.all() {
 		s.permit.Store(nil)
 	}
+	h.permits.changes.Add(1)
 	h.running.Wait()
 	h.exports.close()
 	return h.log.Close()

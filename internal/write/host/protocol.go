@@ -102,6 +102,7 @@ func (h *Host) watch(start []byte) {
 func (h *Host) adoptMap(n *replica.Node) {
 	if m := h.cfg.Control.Map(); m != nil {
 		h.m = m
+		h.permits.setMap(m)
 		n.SetMap(m)
 	}
 }
@@ -218,7 +219,7 @@ func (e env) Send(f *replica.Frame) {
 	addr := h.m.Members[f.To].Address
 	// A process that has been replaced would keep resetting its successor's streams, and one that has not been
 	// admitted would count as a copy while its predecessor may still run.
-	if replaced := h.cfg.Self.Address != "" && h.cfg.Self.Displaces(h.m.Members[h.cfg.ID]); addr == "" || replaced {
+	if addr == "" || h.isReplacedIn(h.m) {
 		return
 	}
 	f.Folder = h.cfg.Self.Folder
@@ -231,7 +232,10 @@ func (e env) Send(f *replica.Frame) {
 	h.cfg.Pool.Send(addr, frameMethod, b)
 }
 
-func (e env) Permit(id cluster.ShardID, p *replica.Permit) { e.h.slots.get(id).permit.Store(p) }
+func (e env) Permit(id cluster.ShardID, p *replica.Permit) {
+	e.h.slots.get(id).permit.Store(p)
+	e.h.permits.changes.Add(1)
+}
 
 func (e env) Resolve(client any, status batch.Status, epoch uint32, cause string) {
 	if status == batch.Committed && e.h.closedLocked() {

@@ -11,6 +11,7 @@ import (
 
 // A leaf may count on the news for two things: that the shards which it skips have nothing for it, and that its replicas need
 // no confirmation by their peers. The news is asked for beside the reads. A leaf that it does not bear out is read again with neither.
+// A query with no news has witnesses confirm its replies instead, as witness.go describes.
 
 // queryNews is one query's use of the news.
 type queryNews struct {
@@ -43,6 +44,12 @@ func (l *leaves) chooseConfirmation(j *job) {
 	state := &l.reads[j.id]
 	state.shards = j.shards
 	if l.news.before == nil {
+		// A wide read outlasts its replicas' round trip to their peers, and is costly to repeat.
+		j.witnessed = l.hearing.query != 0 && !state.doubted && !j.wide
+		state.witnessed = j.witnessed
+		if j.witnessed {
+			state.claims = make([]claim, 0, j.left)
+		}
 		return
 	}
 	known := true
@@ -58,7 +65,7 @@ func (l *leaves) chooseConfirmation(j *job) {
 	}
 }
 
-// confirm returns jobs for the leaves that the news does not bear out.
+// confirm returns jobs for the leaves that the news or the witnesses do not bear out.
 func (l *leaves) confirm(ctx context.Context) (again []*job) {
 	for i := range l.reads {
 		state := &l.reads[i]
@@ -66,14 +73,10 @@ func (l *leaves) confirm(ctx context.Context) (again []*job) {
 			l.g.hints.Learn(l.news.before, state.shards, l.answers[i].Positions)
 			state.teaches = false
 		}
-		if state.guess == nil && !state.byNews {
-			continue
-		}
-		l.awaitNews(ctx)
-		held, current := l.guessHolds(i), l.isCurrent(i)
-		if held && current {
+		if l.newsBearsOut(ctx, i) && l.witnessesBearOut(ctx, i) {
 			state.guess = nil
 			state.byNews = false
+			state.witnessed = false
 			continue
 		}
 		state.doubted = true
@@ -85,6 +88,25 @@ func (l *leaves) confirm(ctx context.Context) (again []*job) {
 	return again
 }
 
+func (l *leaves) newsBearsOut(ctx context.Context, i int) bool {
+	if state := &l.reads[i]; state.guess == nil && !state.byNews {
+		return true
+	}
+	l.awaitNews(ctx)
+	held, current := l.guessHolds(i), l.isCurrent(i)
+	return held && current
+}
+
+func (l *leaves) witnessesBearOut(ctx context.Context, i int) bool {
+	state := &l.reads[i]
+	if !state.witnessed {
+		return true
+	}
+	current := l.hearing.confirms(ctx, state.claims)
+	l.g.witnessed.count(current)
+	return current
+}
+
 func (l *leaves) awaitNews(ctx context.Context) {
 	if l.news.round == nil || l.news.after != nil {
 		return
@@ -93,7 +115,7 @@ func (l *leaves) awaitNews(ctx context.Context) {
 	if l.news.after == nil {
 		l.news.round = nil
 	}
-	timing.Of(ctx).Lap(timing.Network)
+	timing.Of(ctx).Lap(timing.Confirm)
 }
 
 // guessHolds reports whether leaf i has asked all the shards that it needs.

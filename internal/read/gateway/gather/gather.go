@@ -61,14 +61,15 @@ type Config struct {
 type Gatherer struct {
 	gaveUp sync.Map // from a cluster.ShardID to when a round last timed out on it
 
-	cfg    Config
-	epoch  time.Time // of the monotonic clock
-	routes atomic.Pointer[routes]
-	sizes  *lru.Cache[uint64, size] // by the shape of the selector
-	views  *lru.Cache[viewKey, *sharedRead]
-	hints  hints
-	news   newsFeed
-	atlas  cluster.Atlas
+	cfg       Config
+	epoch     time.Time // of the monotonic clock
+	routes    atomic.Pointer[routes]
+	sizes     *lru.Cache[uint64, size] // by the shape of the selector
+	views     *lru.Cache[viewKey, *sharedRead]
+	hints     hints
+	news      newsFeed
+	witnesses witnesses
+	atlas     cluster.Atlas
 
 	mu    sync.Mutex
 	peers map[string]*peer // by address
@@ -87,6 +88,7 @@ type Gatherer struct {
 	hintLists, redirects         prometheus.Counter
 	hedges                       *prometheus.CounterVec
 	hinted, byNews, newsRounds   outcomes
+	witnessed                    outcomes
 }
 
 // outcomes counts how often something has held, and how often it has failed.
@@ -145,6 +147,9 @@ func New(cfg Config) *Gatherer {
 		}),
 		byNews: newOutcomes(f, prometheus.CounterOpts{
 			Name: "tidemark_gather_reads_by_news_total", Help: "Reads that counted on the news to show their replicas current, by whether that held or they were read again.",
+		}),
+		witnessed: newOutcomes(f, prometheus.CounterOpts{
+			Name: "tidemark_gather_witnessed_reads_total", Help: "Reads that counted on other replicas to show theirs current, by whether that held or they were read again.",
 		}),
 		newsRounds: newOutcomes(f, prometheus.CounterOpts{
 			Name: "tidemark_gather_news_rounds_total", Help: "Rounds of requests to the news shards, by whether both answered in time.",

@@ -19,7 +19,9 @@ type job struct {
 	spread  bool   // over all the holders
 	seed    uint64 // if not 0, it takes the place of the round's in choosing among replicas
 	sticky  bool   // it keeps to the one that the seed ranks highest
-	bundled bool   // the shards of a bundle should go to one node
+	// witnessed says that the gateway confirms its replies by witnesses.
+	witnessed bool
+	bundled   bool // the shards of a bundle should go to one node
 
 	keptBy cluster.Affinity // of the summary
 
@@ -58,6 +60,7 @@ func newJob(id int, shards []cluster.ShardID) *job {
 
 // An item is the part of a job that one frame carries.
 type item struct {
+	call   *call
 	job    *job
 	shards []int // indexes into job.shards
 }

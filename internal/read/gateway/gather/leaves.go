@@ -46,7 +46,7 @@ type Query struct {
 	// Share lets the reads of a hot summary wait a few milliseconds for a round that they share with other queries.
 	Share bool
 	// Hints lets a read that names its pods skip the shards that have none of their series. Their positions are zero.
-	// It also lets the news confirm replies.
+	// It also lets the news or witnesses confirm replies.
 	Hints bool
 	// KeepMap makes a redirect end the read with ErrMoved. A query needs that if it has anything from an earlier Answer, or will
 	// combine this one's Positions with another's: those hold only for one cluster.RouteStamp.
@@ -126,6 +126,10 @@ func (g *Gatherer) leavesOn(ctx context.Context, m *cluster.Map, p *plan.Plan, q
 		}
 	}
 	l.joinNews(ctx)
+	if q.Hints && l.news.before == nil {
+		l.hearing = g.beginHearing(m)
+		defer l.hearing.end()
+	}
 	evidence := make([]Evidence, len(q.Reads))
 	for jobs := l.startAll(); ; {
 		if err := l.run(ctx, jobs); err != nil {
@@ -176,7 +180,7 @@ func (l *leaves) startAll() (jobs []*job) {
 func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 	for {
 		if len(jobs) > 0 {
-			r := readRound{g: l.g, method: shardapi.ReadMethod, proto: l, class: l.q.Class, seed: l.seed, jobs: jobs, directory: l.m.Directory(), arrived: l.arrived}
+			r := readRound{g: l.g, method: shardapi.ReadMethod, proto: l, class: l.q.Class, seed: l.seed, jobs: jobs, directory: l.m.Directory(), arrived: l.arrived, hearing: &l.hearing}
 			r.offers.transfer = l.g.link.Begin(l.q.Class)
 			if l.q.Capacity > 0 {
 				r.offers.charge = l.q.Charge
@@ -220,7 +224,8 @@ type leaves struct {
 	worked  time.Duration // by all nodes, for the replies of the present round
 	forView bool          // it is a shared round, which reads nothing but its summary
 
-	news queryNews
+	news    queryNews
+	hearing hearing
 }
 
 // leafRead is the state of one leaf's current source.
@@ -247,6 +252,8 @@ type leafRead struct {
 	byNews      bool              // the news must confirm its replies, in the place of the replicas' peers
 	unconfirmed []shardReply      // those replies
 	teaches     bool              // peers confirm them, and their epochs may be new to the hints
+	witnessed   bool              // witnesses must confirm its replies, in the place of the peers
+	claims      []claim           // those replies
 }
 
 // charge counts memory that leaf i holds until it starts again.
@@ -294,6 +301,8 @@ func (l *leaves) start(i int) *job {
 	state.byNews = false
 	state.unconfirmed = nil
 	state.teaches = false
+	state.witnessed = false
+	state.claims = nil
 	state.bundles = (bundles{})
 	isPlain := rd.Kept == nil && rd.Join == nil && rd.Floor == 0
 	if a.Summary != nil && l.q.Share && !state.alone && isPlain {
@@ -424,6 +433,7 @@ func (l *leaves) encode(items []item) []byte {
 		out.Floor = rd.Floor
 		out.Sieve = l.reads[it.job.id].sieve
 		out.ByNews = l.reads[it.job.id].byNews
+		out.Witnessed = it.job.witnessed
 		out.Use = l.reads[it.job.id].use
 		if grids := l.reads[it.job.id].grids; grids != nil {
 			out.Pins = shardapi.PinsFor(grids, it.ids())
@@ -457,7 +467,7 @@ func (l *leaves) decode(reply []byte, items []item) ([]answer, error) {
 	for k := range answers {
 		a := &resp.Answers[k]
 		answers[k] = answer{
-			attests: a.Shards, grids: a.Grids, err: a.Err, took: resp.Took, waited: resp.Waited,
+			attests: a.Shards, grids: a.Grids, err: a.Err, took: resp.Took, waited: resp.Waited, confirming: resp.Confirming,
 			accept: func() error { return l.accept(items[k], a, &resp) },
 		}
 	}
@@ -472,6 +482,9 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 			a.Positions[it.shards[k]] = at.Position
 			if state.byNews {
 				state.unconfirmed = append(state.unconfirmed, shardReply{at.ID, at.Position})
+			}
+			if state.witnessed {
+				state.claims = append(state.claims, claim{at.ID, it.call.peer, it.call.permits})
 			}
 			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
 		}

@@ -46,6 +46,7 @@ type peer struct {
 	cpu        atomic.Int64           // as it last told
 	lostAt     atomic.Int64           // when a hedge last overtook it, or 0 if it has answered a later call in time
 	coldUntil  atomic.Int64
+	testimony  atomic.Pointer[testimony] // the one for the latest query
 
 	mu         sync.Mutex
 	heard      time.Duration // the last reply

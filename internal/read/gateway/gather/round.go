@@ -50,7 +50,7 @@ type answer struct {
 	err     error
 	accept  func() error // adds the data to the result
 	// took and waited are the node's times for the whole frame, if it tells them.
-	took, waited time.Duration
+	took, waited, confirming time.Duration
 }
 
 type call struct {
@@ -72,6 +72,7 @@ type call struct {
 	cancel   func()
 	returned time.Duration
 	reply    []byte
+	permits  *cluster.Permits // in the reply, if a job is witnessed
 	err      error
 }
 
@@ -85,6 +86,7 @@ type readRound struct {
 	jobs      []*job
 	directory cluster.Directory // that has routed all the jobs
 	offers    offers
+	hearing   *hearing // nil unless it reads leaves
 
 	flying         []*call
 	sent           int
@@ -111,7 +113,7 @@ func (r *readRound) run(ctx context.Context) error {
 	tick := time.NewTimer(min(r.g.late.get(), maxTick))
 	defer tick.Stop()
 	for {
-		if err := r.dispatch(); err != nil {
+		if err := r.dispatch(ctx); err != nil {
 			return err
 		}
 		watch.Lap(timing.Send)
@@ -164,7 +166,7 @@ func (r *readRound) nextTick(now time.Duration) time.Duration {
 }
 
 // dispatch asks for every shard that is wanted.
-func (r *readRound) dispatch() error {
+func (r *readRound) dispatch(ctx context.Context) error {
 	p := picker{g: r.g, now: r.g.now(), class: r.class, work: max(r.g.usual.of(r.seed), r.class.Turn())}
 	var choices []choice
 	var stuck []stuckShard
@@ -196,7 +198,11 @@ func (r *readRound) dispatch() error {
 			}
 		}
 	}
+	isFirst := r.sent == 0
 	r.send(p.routes, choices)
+	if isFirst && slices.ContainsFunc(r.flying, (*call).witnessed) {
+		r.hearing.callFor(ctx, r.flying, &p)
+	}
 	return r.waitOut(stuck, p.now)
 }
 
@@ -218,7 +224,7 @@ func (r *readRound) send(routes *routes, choices []choice) {
 			r.flying = append(r.flying, c)
 		}
 		if len(c.items) == 0 || c.items[len(c.items)-1].job != j {
-			c.items = append(c.items, item{job: j, shards: make([]int, 0, min(j.left, 4))})
+			c.items = append(c.items, item{call: c, job: j, shards: make([]int, 0, min(j.left, 4))})
 		}
 		it := &c.items[len(c.items)-1]
 		it.shards = append(it.shards, ch.shard)
@@ -244,7 +250,16 @@ func (r *readRound) start(c *call) {
 	}
 	c.peer.asked.Add(c.weight)
 	offered := func(o rpc.Offer) { r.offered(c, o) }
-	c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, r.proto.encode(c.items), offered, func(reply []byte, err error) {
+	request := r.proto.encode(c.items)
+	var asked question
+	if r.hearing != nil && r.hearing.query != 0 {
+		asked = r.g.witnesses.question(c.peer)
+		request = shardapi.AskForPermits(request, asked.known)
+	}
+	c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, request, offered, func(reply []byte, err error) {
+		if err == nil && asked.to != nil {
+			c.permits, err = r.g.witnesses.hear(asked, reply)
+		}
 		c.reply, c.err, c.returned = reply, err, r.g.now()
 		c.peer.record(err == nil || fault.KindOf(err) != fault.KindRefused, c.returned)
 		if err == nil && r.method == shardapi.ReadMethod {
@@ -341,7 +356,8 @@ func (r *readRound) take(c *call, it item, a answer) error {
 	r.timed.Node = c.peer.name
 	r.timed.Late = c.late
 	r.timed.Wait = a.waited
-	r.timed.Work = a.took - a.waited
+	r.timed.Confirm = a.confirming
+	r.timed.Work = a.took - a.waited - a.confirming
 	if c.summaryOnly() {
 		r.g.summaryTime.add(min(now-c.sent, goneSilence))
 		r.slowestSummary = max(r.slowestSummary, now-c.sent)
@@ -351,6 +367,10 @@ func (r *readRound) take(c *call, it item, a answer) error {
 
 func (c *call) summaryOnly() bool {
 	return !slices.ContainsFunc(c.items, func(it item) bool { return !it.job.summary })
+}
+
+func (c *call) witnessed() bool {
+	return slices.ContainsFunc(c.items, func(it item) bool { return it.job.witnessed })
 }
 
 func (c *call) wide() bool {

@@ -27,13 +27,14 @@ const (
 	Network               // the wires, and both ends' sockets and schedulers
 	NodeWait              // in the node's queues for a core
 	NodeWork
+	Confirm  // waiting for other replicas or the news to show that a reply is current
 	Merge    // decoding and merging the replies
 	Evaluate // what stands above the leaves, and updating the cache
 	Encode   // JSON and gzip, up to the first part of the body
 	Stages
 )
 
-var names = [Stages]string{"parse", "queue", "cache", "send", "retry", "network", "node_wait", "node_work", "merge", "evaluate", "encode"}
+var names = [Stages]string{"parse", "queue", "cache", "send", "retry", "network", "node_wait", "node_work", "confirm", "merge", "evaluate", "encode"}
 
 func (s Stage) String() string { return names[s] }
 
@@ -141,6 +142,7 @@ type RoundTiming struct {
 	Node       string
 	Late       time.Duration // from the round's first read to this one
 	Wait, Work time.Duration // as the node reported them
+	Confirm    time.Duration // likewise
 }
 
 // Explain moves what it can of a round's Network time to the stages that caused it.
@@ -162,6 +164,7 @@ func (w *Watch) Explain(r RoundTiming) {
 	}
 	move(NodeWork, r.Work)
 	move(NodeWait, r.Wait)
+	move(Confirm, r.Confirm)
 	move(Retry, r.Late)
 }
 

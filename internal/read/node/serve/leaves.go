@@ -39,6 +39,10 @@ func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 	}
 	defer q.worker.End()
 	resp := &shardapi.Response{PlanVersion: q.plan.Version, Answers: make([]shardapi.Answer, len(req.Reads))}
+	if req.PermitsStamp != 0 {
+		q.permits = q.cfg.Peers.Permits()
+		resp.SetPermits(q.permits, req.PermitsStamp)
+	}
 	for i := range req.Reads {
 		var err error
 		panicked := q.guard.Run(q.cfg.Logger, func() { resp.Answers[i], err = q.answer(&req.Reads[i]) })
@@ -50,6 +54,7 @@ func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 		}
 	}
 	resp.Took, resp.Waited, resp.Worked = time.Since(began), q.worker.Waited(), q.worker.Worked()
+	resp.Confirming = q.confirming
 	if q.cfg.CPU != nil {
 		resp.CPU = q.cfg.CPU()
 	}
@@ -67,6 +72,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	read, path := q.exact, &q.metrics.exact
 	q.metric = rd.Leaf.Metric()
 	q.byNews = rd.ByNews
+	q.witnessed = rd.Witnessed && q.permits != nil
 	q.held.urgent = rd.Summary != 0
 	if q.held.urgent {
 		read, path = q.summaryInTurn, &q.metrics.summary

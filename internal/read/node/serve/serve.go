@@ -2,7 +2,7 @@
 // the exact path, raw samples, and look-ups.
 //
 // A shard is in an answer only if it was in sync before the read, and peers have confirmed that
-// since the request came or the gateway will by the news. The plan version and each shard's position are taken
+// since the request came or the gateway will by the news or by witnesses. The plan version and each shard's position are taken
 // before the read, so the data is at least as new as the answer says. Nothing is
 // answered until the node has caught up with the plan.
 //
@@ -155,6 +155,7 @@ func (s *Service) Register(srv *rpc.Server) {
 	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
 	srv.Handle(shardapi.PageMethod, handler(s, (*shardapi.PageRequest).Decode, (*query).page))
 	srv.Accept(shardapi.NewsMethod, s.news)
+	srv.Accept(shardapi.PermitsMethod, s.tellPermits)
 	srv.Handle(shardapi.RegistersMethod, s.registers)
 	srv.Handle(shardapi.ChangesMethod, s.changes)
 	srv.Handle(shardapi.ClockMethod, tellTime)
@@ -214,6 +215,10 @@ type query struct {
 	byNews  bool   // likewise, as in shardapi.Read
 	plan    *plan.Plan
 	worker  *sched.Worker // of the goroutine that received it
+
+	witnessed  bool             // as byNews
+	permits    *cluster.Permits // that the reply tells, or nil
+	confirming time.Duration    // for which it has waited for peers
 }
 
 func (s *Service) newQuery(ctx context.Context) *query {

@@ -15,6 +15,8 @@ import (
 type Request struct {
 	Class sched.Class
 	Reads []Read
+	// PermitsStamp, unless it is 0, asks for the node's permits. It names those that the asker has.
+	PermitsStamp uint64
 }
 
 // Read asks for one leaf over some shards.
@@ -32,6 +34,8 @@ type Read struct {
 	Use     leaf.Use       // if set, groups are hoped to lie whole here; never with the last three
 	// ByNews says that the asker holds the epoch of each position against the news, so peers need not confirm the read.
 	ByNews bool
+	// Witnessed says that the asker holds the reply's permits against those of other replicas. Peers then confirm only the shards that have none.
+	Witnessed bool
 	// Floor, unless it is 0, is the time before which samples are past the tenant's retention. A summary then answers only an instant.
 	Floor int64
 }
@@ -51,6 +55,10 @@ type Response struct {
 	Worked       time.Duration                 // on all its cores together
 	Pressure     [sched.Queries]sched.Pressure // of the node, in whole milliseconds and stretches
 	CPU          int64                         // of the node, as in cluster.Effort, in whole thousandths of a core
+	Confirming   time.Duration                 // the part of Took in which it waited for its peers
+	// PermitsStamp and Permits are set by SetPermits, before any of the reads began.
+	PermitsStamp uint64
+	Permits      *cluster.Permits
 }
 
 // Answer answers one Read.

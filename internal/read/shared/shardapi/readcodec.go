@@ -20,15 +20,18 @@ const (
 	requestClass wire.Field = 1
 	requestRead  wire.Field = 2 // repeated
 
-	readSummary wire.Field = 1
-	readKept    wire.Field = 2
-	readJoin    wire.Field = 3
-	readSieve   wire.Field = 4
-	readUse     wire.Field = 5
-	readPin     wire.Field = 6 // repeated
-	readByNews  wire.Field = 7
-	readFloor   wire.Field = 45
-	readLoss    wire.Field = 145
+	requestPermitsStamp wire.Field = 900
+
+	readSummary   wire.Field = 1
+	readKept      wire.Field = 2
+	readJoin      wire.Field = 3
+	readSieve     wire.Field = 4
+	readUse       wire.Field = 5
+	readPin       wire.Field = 6 // repeated
+	readByNews    wire.Field = 7
+	readFloor     wire.Field = 45
+	readLoss      wire.Field = 145
+	readWitnessed wire.Field = 900
 )
 
 // The fields of a Response, and of an Answer in it.
@@ -37,6 +40,10 @@ const (
 	responseEffort      wire.Field = 2
 	responsePlanVersion wire.Field = 3
 	responseAnswer      wire.Field = 4 // repeated
+
+	responsePermitsStamp wire.Field = 900
+	responsePermits      wire.Field = 901
+	responseConfirming   wire.Field = wire.Optional + 902
 
 	answerError    wire.Field = 1
 	answerShards   wire.Field = 2
@@ -56,7 +63,7 @@ func (r *Request) Append(b []byte) []byte {
 	for i := range r.Reads {
 		b = requestRead.Append(b, r.Reads[i].append)
 	}
-	return b
+	return requestPermitsStamp.AppendUint(b, r.PermitsStamp)
 }
 
 // Decode replaces r with the request in b.
@@ -71,6 +78,8 @@ func (r *Request) DecodeWith(b []byte, leafOf func(key []byte) (*leaf.Leaf, erro
 		switch f {
 		case requestClass:
 			r.Class = d.class()
+		case requestPermitsStamp:
+			r.PermitsStamp = d.Uvarint()
 		case requestRead:
 			wire.Extend(&r.Reads).decode(d, leafOf)
 		default:
@@ -106,6 +115,7 @@ func (rd *Read) append(b []byte) []byte {
 	}
 	b = rd.Pins.append(b, readPin)
 	b = readByNews.AppendBool(b, rd.ByNews)
+	b = readWitnessed.AppendBool(b, rd.Witnessed)
 	b = readFloor.AppendInt(b, rd.Floor)
 	return readLoss.AppendBool(b, rd.Leaf.Op.Adds())
 }
@@ -137,6 +147,8 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 			recordsLoss = d.Bool()
 		case readByNews:
 			rd.ByNews = d.Bool()
+		case readWitnessed:
+			rd.Witnessed = d.Bool()
 		case readUse:
 			rd.Use = partial.ReadUse(d.Reader, rd.Leaf)
 		default:
@@ -161,6 +173,9 @@ func (r *Response) Append(b []byte) []byte {
 	}
 	b = responseEffort.Append(b, r.appendEffort)
 	b = responsePlanVersion.AppendUint(b, r.PlanVersion)
+	b = responseConfirming.AppendInt(b, r.Confirming.Microseconds())
+	b = responsePermitsStamp.AppendUint(b, r.PermitsStamp)
+	b = appendPermits(b, responsePermits, r.Permits)
 	for i := range r.Answers {
 		a := &r.Answers[i]
 		b = responseAnswer.AppendLarge(b, a.tableBytes(), a.append)
@@ -183,6 +198,12 @@ func (r *Response) Decode(b []byte) error {
 			r.Waited = d.microseconds()
 		case responsePlanVersion:
 			r.PlanVersion = d.Uvarint()
+		case responseConfirming:
+			r.Confirming = d.microseconds()
+		case responsePermitsStamp:
+			r.PermitsStamp = d.Uvarint()
+		case responsePermits:
+			r.Permits = d.permits()
 		case responseAnswer:
 			wire.Extend(&r.Answers).decode(d)
 		default:

@@ -46,13 +46,14 @@ func examples() []message {
 	h := &histogram.FloatHistogram{Count: 2, Sum: 3, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
 	grids := []*cluster.Grid{{Metric: "up", Version: cluster.GridVersion{Generation: 2, Plan: pos}, Shape: placement.Shape{Bands: 1, Rows: 2}, Shards: []cluster.ShardID{9, 7}}}
 	pins := PinsFor(grids, []cluster.ShardID{7, 8})
+	permits := cluster.NewPermits(77, []cluster.Permit{{}, {Epoch: 3, Quorum: 2}})
 	return []message{
 		&Request{Class: sched.Fresh, Reads: []Read{{
 			Leaf: leaf.New(leaf.Leaf{Matchers: ms, Series: "_", Reach: 300_000, Op: leaf.Sum}),
 			Grid: leaf.Grid{Start: 60, Step: 15, N: 2}, Cover: leaf.Grid{Step: 15, N: 6},
-			Summary: 4, Shards: []Ask{{ID: 7, Since: pos}}, Pins: pins,
-		}}},
-		&Response{PlanVersion: 9, Answers: []Answer{
+			Summary: 4, Shards: []Ask{{ID: 7, Since: pos}}, Pins: pins, Witnessed: true,
+		}}, PermitsStamp: 8},
+		&Response{PlanVersion: 9, Confirming: time.Millisecond, PermitsStamp: permits.Stamp, Permits: permits, Answers: []Answer{
 			{Shards: attests, Table: []byte{1, 2}, Series: 3, Samples: 4, Grids: grids, Uptime: 5},
 			{Err: fault.Refused("busy")},
 		}},
