@@ -40,7 +40,7 @@ func within(pkg, folders string) bool {
 func TestImportsRunOneWay(t *testing.T) {
 	all := imports(t)
 	for _, rule := range []struct{ these, mayNotImport, why string }{
-		{"./wire ./lane ./level ./fault ./rpc ./pulse ./sched ./yield", "./cluster ./store ./read ./write ./plan ./backup ./api ./web ./role ./cli ./bench", "the base knows nothing of the rest"},
+		{"./wire ./lane ./memory ./level ./fault ./rpc ./pulse ./sched ./yield", "./cluster ./store ./read ./write ./plan ./backup ./api ./web ./role ./cli ./bench", "the base knows nothing of the rest"},
 		{"./cluster ./store ./read ./write ./plan", "./backup ./api ./web ./role ./cli ./bench", "roles assemble the parts, never the reverse"},
 		{"./inspect", "os net ./rpc ./store ./api ./role ./cli", "nodes and gateways both use it, and bring their own I/O"},
 		{"./api ./web ./backup", "./role", "roles assemble the parts, never the reverse"},

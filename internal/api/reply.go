@@ -13,7 +13,7 @@ import (
 	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/api/pointzip"
 	"harborline.example/tidemark/internal/api/promjson"
-	"harborline.example/tidemark/internal/read/gateway/outlet"
+	"harborline.example/tidemark/internal/memory/outlet"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/fan"
 )

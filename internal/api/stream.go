@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/memory/outlet"
 	"harborline.example/tidemark/internal/read/gateway/engine"
-	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/read/shared/page"
 )
 

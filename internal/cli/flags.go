@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/role/process"
 )
 
@@ -83,17 +84,19 @@ func (c *console) queueLog() (flush func()) {
 
 // start applies the settings that belong to the whole process, and returns the context and settings of the role.
 func (f memberFlags) start(c console) (context.Context, process.Config, error) {
-	memory, err := f.Memory.orDefault()
+	bytes, err := f.Memory.orDefault()
 	if err != nil {
 		return nil, process.Config{}, err
 	}
-	debug.SetMemoryLimit(memory / 10 * 9) // The collector passes its limit for moments, and the runtime returns pages late.
+	debug.SetMemoryLimit(bytes / 10 * 9) // The collector passes its limit for moments, and the runtime returns pages late.
+	budget := memory.New(bytes)
+	go budget.Watch(c)
 	go process.PaceCollector(c)
 	go process.UseHugePages(c)
 	signal.Ignore(syscall.SIGPIPE) // or the member would die at its next line, once the reader of its log has gone
 	cfg := process.Config{
-		ID: f.ID, Dir: f.Data, ClusterListen: f.ClusterListen, Advertise: f.Advertise, Secret: f.Secret, HTTP: f.http(f.Listen), Memory: memory,
-		Realm: f.Realm, RaiseLevel: f.RaiseLevel, Logger: slog.New(slog.NewTextHandler(c.err, &slog.HandlerOptions{Level: f.LogLevel})),
+		ID: f.ID, Dir: f.Data, ClusterListen: f.ClusterListen, Advertise: f.Advertise, Secret: f.Secret, HTTP: f.http(f.Listen), Memory: bytes,
+		Budget: budget, Realm: f.Realm, RaiseLevel: f.RaiseLevel, Logger: slog.New(slog.NewTextHandler(c.err, &slog.HandlerOptions{Level: f.LogLevel})),
 	}
 	if err := cfg.Validate(); err != nil {
 		return nil, cfg, fault.Invalid("%w", err)

@@ -66,7 +66,7 @@ func Run(ctx context.Context, cfg Config) error {
 	reads, readers := loadReads(p), usage.NewReaders()
 	backlog := sched.NewBacklog(sched.Process().Count())
 	writer := route.New(route.Config{
-		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir, ReplicaLabels: cfg.ReplicaLabels,
+		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, Budget: cfg.Budget, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir, ReplicaLabels: cfg.ReplicaLabels,
 		Self: p.Self.ID, AgreedNow: present.Now, Tenants: tenant.Of, Quotas: limits, Drops: limits, Backlog: backlog,
 		DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
@@ -80,7 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 	doubted := &doubts{currentMap: agent.Map, hasLeader: agent.Connected, silentAmong: reach.silentAmong}
 	syntax := parser.Options{EnableExperimentalFunctions: cfg.ExperimentalFunctions}
 	reader := engine.New(engine.Config{
-		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
+		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, Budget: cfg.Budget, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
 		Tenants: tenant.Of, Floor: limits.floor, AwaitFloors: limits.awaitFloors, NoteRead: reads.Note, NoteDashboard: readers.Note, OnSmallRead: backlog.NoteRead, Syntax: syntax,
 		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest, " ", syntax)},
 	})

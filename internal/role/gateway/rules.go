@@ -51,7 +51,7 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 	floor := func(id string) int64 { return max(c.floor(), tenantFloor(tenant.ID(id))) }
 	repairs := ruleRepairs{ruleCluster: c, floorOf: floor, maxBytes: evaluator.MaxResultBytes / 4}
 	r := ruler.New(ruler.Config{
-		Self: string(p.Self.ID), Cluster: c, Repairs: repairs, Memory: memory, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
+		Self: string(p.Self.ID), Cluster: c, Repairs: repairs, Memory: memory, Budget: p.Budget, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
 		Client: &http.Client{CheckRedirect: redirect.Repeat}, Clock: c.clock, Logger: p.Logger, Registerer: p.Registry,
 	})
 	controlapi.Handle(p.Server, rulesMethod, func(_ context.Context, req ruler.PeerRequest, _ []byte) (ruler.PeerReply, []byte, error) {
@@ -61,7 +61,7 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 		Evaluator: evaluator, Writer: c, Floor: floor, Now: r.Now, Contain: r.Contain, Memory: memory, StreamLabel: batch.StreamLabel,
 	})
 	reserved := func() [2]string { return c.agent.Map().ReservedTenants() }
-	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, CheckFresh: c.checkFresh, ReservedTenants: reserved, Level: c.Level}.Mount(handler)
+	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, Budget: p.Budget, CheckFresh: c.checkFresh, ReservedTenants: reserved, Level: c.Level}.Mount(handler)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -77,8 +77,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	heap := new(heapMeter)
-	shards, st, bucket, err := openShards(p, agent, cfg, heap)
+	shards, st, bucket, err := openShards(p, agent, cfg)
 	if err != nil {
 		return err
 	}
@@ -88,8 +87,8 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	effort := newEffortMeter(time.Now(), processCPU())
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, Upkeep: budget.Upkeep, BackfillLimit: cfg.BackfillLimit, OnWork: effort.keep,
-		Spare:     func() int64 { return summaryBudget(cfg.Memory, shards.HeldMemory()) - budget.Bytes },
-		SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
+		Spare:   func() int64 { return summaryBudget(cfg.Memory, shards.HeldMemory()) - budget.Bytes },
+		Process: p.Budget, SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
 		Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
@@ -97,12 +96,10 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	reads := serve.New(serve.Config{
 		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Map: agent.Map, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
 		Lags:   shards.Lags,
-		Shared: func() int64 { return queryBudget(cfg.Memory, shards.HeldMemory(), keeper.Bytes()) },
+		Budget: p.Budget, QueryLimit: func() int64 { return queryLimit(cfg.Memory, shards.LastingMemory(), keeper.Bytes()) },
 		Logger: p.Logger, Registerer: p.Registry,
 	})
 	reads.Register(p.Server)
-	heap.keeper.Store(keeper)
-	heap.reads.Store(reads)
 	serveMetricNames(p.Server, agent.Map, shards)
 	widening := wideningReporter{shards, effort, agent.Map, bucket.SavedGrids}
 	widening.serveCensus(p.Server)
@@ -149,7 +146,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	return nil
 }
 
-func openShards(p *process.Process, agent *member.Agent, cfg Config, heap *heapMeter) (*host.Host, *store.Store, *uploader.Uploader, error) {
+func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host, *store.Store, *uploader.Uploader, error) {
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxOffloadBytes: p.Memory / 4, MaxMappings: maxMappings(),
@@ -167,7 +164,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config, heap *heapM
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"), BallastFile: filepath.Join(p.Dir, "ballast"),
-		MaxLogBytes: p.Memory, MaxUnflushedBytes: p.Memory / 8, Memory: p.Memory, Heap: heap.read,
+		MaxLogBytes: p.Memory, MaxUnflushedBytes: p.Memory / 8, Memory: p.Memory, Budget: p.Budget,
 		MaxSeries: p.Memory / cluster.MemoryPerSeries, CheckpointEvery: cfg.CheckpointEvery, Logger: p.Logger, Registerer: p.Registry,
 		Cores: sched.Process(), Seed: bucket.Seed, SavedCopies: bucket.SavedCopies, Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
 	})

@@ -23,6 +23,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 )
@@ -38,7 +39,8 @@ type Config struct {
 	Realm         string      // see rpc.JoinRealm
 	RaiseLevel    level.Level // an operator's word that a folder below this level may be raised to it
 	HTTP          HTTPConfig
-	Memory        int64 // bytes
+	Memory        int64          // bytes
+	Budget        *memory.Budget // of Memory; nil in tests that run several members in one process
 	Logger        *slog.Logger
 }
 
@@ -139,6 +141,7 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 		p.Logger.Warn("the last process in this folder crashed or was killed")
 	}
 	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	cfg.Budget.Register(p.Registry)
 	rpc.RegisterMetrics(p.Registry, p.Server, p.Pool)
 	if role != cluster.Controller {
 		sched.Process().Register(p.Registry)

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/memory/outlet"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -92,7 +93,7 @@ func (x Routes) sendYAML(w http.ResponseWriter, r *http.Request, v any, size int
 	}
 	w.Header().Set("Content-Type", "application/yaml")
 	for piece := range slices.Chunk(text, freeBytes) {
-		api.AwaitClient(r.Context(), func() { _, _ = w.Write(piece) }) // It fails only if the client has gone.
+		outlet.Of(r.Context()).Write(func() { _, _ = w.Write(piece) }) // It fails only if the client has gone.
 	}
 	return nil
 }

@@ -7,8 +7,9 @@ import (
 	"net/http"
 	"time"
 
-	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/memory/outlet"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
@@ -24,22 +25,25 @@ const (
 
 // budget bounds the memory of all requests about rules.
 type budget struct {
-	bodies, parsing, lists api.Pool
+	bodies, parsing, lists *outlet.Pool
 	maxParsing             int64 // of one file
 }
 
-func newBudget(memory int64) budget {
-	return budget{bodies: api.NewPool(memory / 16), parsing: api.NewPool(memory / 8), lists: api.NewPool(memory / 8), maxParsing: memory / 2}
+func newBudget(process *memory.Budget, bytes int64) budget {
+	pool := func(most int64) *outlet.Pool {
+		return outlet.NewPool(process, "rule requests", memory.Limits{Most: most})
+	}
+	return budget{bodies: pool(bytes / 16), parsing: pool(bytes / 8), lists: pool(bytes / 8), maxParsing: bytes / 2}
 }
 
-// hold charges a pool until the holds of ctx are released.
-func hold(ctx context.Context, pool api.Pool, size int64) error {
+// hold charges a pool until the client of ctx ends.
+func hold(ctx context.Context, pool *outlet.Pool, size int64) error {
 	if size <= freeBytes {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, memoryWait)
 	defer cancel()
-	if pool.Hold(ctx, size) != nil {
+	if pool.Hold(ctx, outlet.Of(ctx), &size, size) != nil {
 		return fault.Refused("other requests about rules have taken this gateway's memory; try again")
 	}
 	return nil
@@ -47,8 +51,8 @@ func hold(ctx context.Context, pool api.Pool, size int64) error {
 
 // withBody passes a request's body to a function that parses it. It leaves the error of a file's limit to the parser.
 func (b budget) withBody(w http.ResponseWriter, r *http.Request, parse func([]byte) error) error {
-	reading, releaseBody := api.BeginHolding(r.Context(), func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })
-	defer releaseBody()
+	reading, sender := outlet.Begin(r.Context(), func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })
+	defer sender.End()
 	content, err := b.readBody(reading, r)
 	if err != nil {
 		return err
@@ -63,8 +67,8 @@ func (b budget) withBody(w http.ResponseWriter, r *http.Request, parse func([]by
 	if size > b.maxParsing {
 		return fault.Invalid("parsing the file would take %d MiB, and this gateway allows %d MiB; split the file, or raise --memory", size>>20, b.maxParsing>>20)
 	}
-	parsing, releaseParsed := api.BeginHolding(r.Context(), func() {})
-	defer releaseParsed()
+	parsing, parser := outlet.Begin(r.Context(), func() {})
+	defer parser.End()
 	if err := hold(parsing, b.parsing, size); err != nil {
 		return err
 	}
@@ -80,7 +84,7 @@ func (b budget) readBody(ctx context.Context, r *http.Request) ([]byte, error) {
 	for content.Len() <= ruleset.MaxFileBytes {
 		var n int64
 		var err error
-		api.AwaitClient(ctx, func() { n, err = content.ReadFrom(io.LimitReader(r.Body, freeBytes)) })
+		outlet.Of(ctx).Write(func() { n, err = content.ReadFrom(io.LimitReader(r.Body, freeBytes)) })
 		if err != nil {
 			return nil, fault.Refused("reading the request: %w", err)
 		}

@@ -21,14 +21,14 @@ func upload(b budget, file string, parse func([]byte) error) error {
 }
 
 func TestAFileThatCannotFitIsRefusedBeforeItIsParsed(t *testing.T) {
-	err := upload(newBudget(256<<20), "groups: ["+strings.Repeat("a,", 2_000_000)+"a]", func([]byte) error { return nil })
+	err := upload(newBudget(nil, 256<<20), "groups: ["+strings.Repeat("a,", 2_000_000)+"a]", func([]byte) error { return nil })
 	require.ErrorContains(t, err, "split the file")
 	require.Equal(t, fault.KindInvalid, fault.KindOf(err))
 }
 
 func TestLargeFilesAreParsedInTurn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		b := newBudget(256 << 20)
+		b := newBudget(nil, 256<<20)
 		file := strings.Repeat("- {record: r, expr: up}\n", 30_000)
 		var begun atomic.Int32
 		var uploads sync.WaitGroup

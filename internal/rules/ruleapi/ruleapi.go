@@ -8,6 +8,8 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/memory/outlet"
 	"harborline.example/tidemark/internal/rules/history"
 	"harborline.example/tidemark/internal/rules/ruler"
 )
@@ -22,7 +24,8 @@ type Routes struct {
 	// Level returns the cluster's.
 	Level  func() level.Level
 	Past   *history.Past
-	Memory int64 // the gateway's
+	Memory int64          // the gateway's
+	Budget *memory.Budget // of Memory; it may be nil
 
 	server *api.Server
 	budget budget
@@ -31,7 +34,7 @@ type Routes struct {
 // Mount adds the routes to a server.
 func (x Routes) Mount(s *api.Server) {
 	x.server = s
-	x.budget = newBudget(x.Memory)
+	x.budget = newBudget(x.Budget, x.Memory)
 	s.MountForTenant("POST "+BackfillPath, api.Admin, handler(x.backfill))
 	s.MountForTenant("POST "+BacktestPath, api.Rules, api.Unlogged(handler(x.backtest).ServeHTTP))
 	s.MountForTenant("POST "+RestorePath+"/{namespace}", api.Admin, x.withFile(x.restoreNamespace))
@@ -53,8 +56,8 @@ func (x Routes) Mount(s *api.Server) {
 type handler func(http.ResponseWriter, *http.Request) error
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	ctx, release := api.BeginHolding(r.Context(), func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
-	defer release()
+	ctx, client := outlet.Begin(r.Context(), func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+	defer client.End()
 	if err := h(w, r.WithContext(ctx)); err != nil {
 		api.SendError(w, err)
 	}

@@ -251,9 +251,9 @@ func (w *worker) startRepairs(ctx context.Context, g *ruleset.Group, passes []*r
 
 func (r *Ruler) makePass(ctx context.Context, p *repairPass) {
 	var charged int64
-	defer func() { r.results.release(charged) }()
+	defer func() { r.results.Release(charged) }()
 	p.Afford = func(bytes int64) error {
-		if !r.results.take(bytes) {
+		if !takeSeries(r.results, bytes) {
 			return errNoRoomForResult
 		}
 		charged += bytes

@@ -1,9 +1,8 @@
 package ruler
 
 import (
-	"sync"
-
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/rules/eval"
 )
 
@@ -12,39 +11,24 @@ var errNoRoomForResult = fault.Refused("other rules' results have taken their sh
 // ResultsShare returns how much of a gateway's memory the results of recording rules may take. Saving one makes several copies.
 func ResultsShare(memory int64) int64 { return memory / 8 }
 
-// seriesBudget bounds the memory of some series of recording rules. Nobody waits for it, since a round that holds a part may
-// need more before it can write.
-type seriesBudget struct {
-	limit int64
-
-	mu   sync.Mutex
-	used int64
-}
-
-// take lets a small rule pass the limit by a quarter, so that large ones cannot crowd it out.
-func (b *seriesBudget) take(bytes int64) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	limit := b.limit
-	if bytes <= smallRuleBytes {
-		limit += limit / 4
+// takeSeries takes memory for some series of a recording rule. Nobody waits for it, since a round that holds a part may need more
+// before it can write. A small rule may pass the limit by a quarter, so that large ones cannot crowd it out.
+func takeSeries(pool *memory.Pool, bytes int64) bool {
+	isSmall := bytes <= smallRuleBytes
+	most := pool.Most
+	if isSmall {
+		most += most / 4
 	}
-	if b.used+bytes > limit {
+	if pool.Add(bytes) > most || pool.Overdraws(isSmall) {
+		pool.Release(bytes)
 		return false
 	}
-	b.used += bytes
 	return true
-}
-
-func (b *seriesBudget) release(bytes int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.used -= bytes
 }
 
 // affordResult charges a task for its series, until dropResult.
 func (r *round) affordResult(t *task, bytes int64) error {
-	if !r.results.take(bytes) {
+	if !takeSeries(r.results, bytes) {
 		return errNoRoomForResult
 	}
 	t.charged += bytes
@@ -52,7 +36,7 @@ func (r *round) affordResult(t *task, bytes int64) error {
 }
 
 func (r *round) dropResult(t *task) {
-	r.results.release(t.charged)
+	r.results.Release(t.charged)
 	t.charged = 0
 	t.output = eval.Output{}
 	t.series = nil
@@ -60,11 +44,11 @@ func (r *round) dropResult(t *task) {
 
 // keepSeries keeps the labels of a rule's last result if they fit. Otherwise its next task does as a new owner's.
 func (w *worker) keepSeries(memory *ruleMemory, series eval.SeriesSet) {
-	w.lastResults.release(memory.seriesBytes)
+	w.lastResults.Release(memory.seriesBytes)
 	w.keptBytes -= memory.seriesBytes
 	memory.series = nil
 	memory.seriesBytes = 0
-	if bytes := series.Bytes(); w.lastResults.take(bytes) {
+	if bytes := series.Bytes(); takeSeries(w.lastResults, bytes) {
 		memory.series = series
 		memory.seriesBytes = bytes
 		w.keptBytes += bytes
@@ -77,7 +61,7 @@ func (w *worker) releaseForgotten() {
 	for _, memory := range w.memory {
 		kept += memory.seriesBytes
 	}
-	w.lastResults.release(w.keptBytes - kept)
+	w.lastResults.Release(w.keptBytes - kept)
 	w.keptBytes = kept
 }
 

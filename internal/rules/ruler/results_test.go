@@ -50,8 +50,8 @@ func TestResultsThatDoNotFitTogetherTakeTurnsAndEndTheirSeries(t *testing.T) {
 			require.Empty(t, g.state(name).Error)
 		}
 		g.kill()
-		require.Zero(t, g.ruler.results.used)
-		require.Zero(t, g.ruler.lastResults.used)
+		require.Zero(t, g.ruler.results.Used())
+		require.Zero(t, g.ruler.lastResults.Used())
 	})
 }
 
@@ -62,7 +62,7 @@ func TestARuleWhoseSeriesAreNotKeptStillEndsThem(t *testing.T) {
 		g.sendMany(maxListed + 1)
 		time.Sleep(15 * time.Second)
 		require.True(t, g.isLive("count(copy) == 1001"))
-		require.True(t, g.ruler.lastResults.take(g.ruler.lastResults.limit), "nothing is kept")
+		require.True(t, takeSeries(g.ruler.lastResults, g.ruler.lastResults.Most), "nothing is kept")
 		time.Sleep(25 * time.Second)
 		require.False(t, g.isLive("copy"))
 	})

@@ -28,6 +28,7 @@ import (
 
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/mirror"
@@ -83,7 +84,8 @@ type Config struct {
 	Cluster Cluster
 	Repairs repair.Cluster
 	eval.Evaluator
-	Memory        int64 // the gateway's
+	Memory        int64          // the gateway's
+	Budget        *memory.Budget // of Memory; it may be nil
 	Alertmanagers []*url.URL
 	Client        *http.Client
 	Clock         Clock
@@ -101,8 +103,8 @@ type Ruler struct {
 	backlog       *semaphore.Weighted
 	repairing     *semaphore.Weighted
 	alerts        *alertBudget
-	results       seriesBudget // those that are not written yet
-	lastResults   seriesBudget // as ruleMemory keeps them
+	results       *memory.Pool // those that are not written yet
+	lastResults   *memory.Pool // as ruleMemory keeps them
 	contain       func(func()) error
 	logs          *rate.Limiter // of failing rules
 	states        sync.Map      // of *decodedState, by ruleset.Key
@@ -145,8 +147,8 @@ func New(cfg Config) *Ruler {
 	}
 	r.held.reports = map[string]heardReport{}
 	r.held.told = map[string][]schedule.Silence{}
-	r.results.limit = ResultsShare(cfg.Memory)
-	r.lastResults.limit = cfg.Memory / 16
+	r.results = cfg.Budget.Pool("rule results", memory.Limits{Most: ResultsShare(cfg.Memory), Sure: cfg.Memory / 64})
+	r.lastResults = cfg.Budget.Pool("rule results", memory.Limits{Most: cfg.Memory / 16})
 	r.compiled.Store(&catalog{})
 	guard := contain.NewGuard()
 	guard.Register(cfg.Registerer, "rules")

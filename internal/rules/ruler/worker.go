@@ -128,7 +128,7 @@ func (w *worker) run(ctx context.Context) {
 func (w *worker) retire() {
 	w.repairs.reset()
 	w.alerts.settle(w.account, &State{})
-	w.lastResults.release(w.keptBytes)
+	w.lastResults.Release(w.keptBytes)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.workers, w.key)

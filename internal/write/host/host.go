@@ -28,6 +28,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
@@ -66,8 +67,8 @@ type Config struct {
 	// MaxSeries is the limit of package quota, or 0 for none. With Memory it is that of the empty node, and then follows the series' bytes.
 	MaxSeries int64
 	Memory    int64
-	// Heap goes with Memory. It returns the live heap without summaries and queries, if there has been a collection since the last call.
-	Heap func() (bytes int64, isNew bool)
+	// Budget goes with Memory. It counts the shards, and tells of the heap that nobody has counted. It may be nil.
+	Budget *memory.Budget
 	// Cores has the replay and the copies take their turns. The default has no other work.
 	Cores *sched.Cores
 
@@ -190,7 +191,7 @@ func Start(cfg Config) (*Host, error) {
 	h.series.ledger = quota.Restore(cfg.MaxSeries, h.ledger.load())
 	h.series.setRoom(quota.FixedRoom(cfg.MaxSeries))
 	if cfg.Memory > 0 {
-		h.series.meter = &memoryMeter{heap: cfg.Heap, slots: &h.slots, memory: quota.Memory{Total: cfg.Memory}}
+		h.series.meter = newMemoryMeter(cfg, &h.slots)
 	}
 	if cfg.MaxSeries > 0 {
 		h.slots.limit = &h.series
@@ -249,6 +250,7 @@ func (h *Host) Close() error {
 	}
 	h.permits.changes.Add(1)
 	h.running.Wait()
+	h.series.meter.close()
 	h.exports.close()
 	return h.log.Close()
 }

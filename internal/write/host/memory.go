@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/quota"
 )
@@ -25,14 +26,33 @@ const (
 
 // memoryMeter keeps the series limit in step with the node's memory. Measuring takes no shard's lock, and visits no series.
 type memoryMeter struct {
-	heap    func() (bytes int64, isNew bool) // see Config.Heap
-	slots   *slots
-	dueAt   atomic.Int64 // the resident weight at which to measure again
-	held    atomic.Int64 // see quota.Memory.Held
-	tight   atomic.Bool
-	retired atomic.Int64 // bytes, as in store.Usage
-	mu      sync.Mutex   // taken before seriesLimit.mu
-	memory  quota.Memory
+	budget      *memory.Budget
+	series      *memory.Pool // with their samples
+	checkpoints *memory.Pool
+	slots       *slots
+	dueAt       atomic.Int64 // the resident weight at which to measure again
+	held        atomic.Int64 // see quota.Memory.Held
+	lasting     atomic.Int64 // see quota.Memory.Lasting
+	tight       atomic.Bool
+	retired     atomic.Int64 // bytes, as in store.Usage
+	mu          sync.Mutex   // taken before seriesLimit.mu
+	memory      quota.Memory
+	collection  uint64 // the last that memory was told of
+}
+
+func newMemoryMeter(cfg Config, slots *slots) *memoryMeter {
+	return &memoryMeter{
+		budget: cfg.Budget, slots: slots, memory: quota.Memory{Total: cfg.Memory},
+		series:      cfg.Budget.Pool("series", memory.Limits{}),
+		checkpoints: cfg.Budget.Pool("checkpoints", memory.Limits{}),
+	}
+}
+
+// close is for a node that begins another life in the same process. m may be nil.
+func (m *memoryMeter) close() {
+	if m != nil {
+		m.series.Set(0)
+	}
 }
 
 // measureIfGrown is for a write with new series. It does not wait for another write's measuring.
@@ -73,8 +93,10 @@ func (l *seriesLimit) measureLocked() {
 	series.Bytes += l.ledger.Bytes()
 	l.mu.Unlock()
 	m.memory.Series = series
-	if heap, isNew := m.heap(); isNew {
-		m.memory.Collected(heap)
+	m.series.Set(series.Bytes + m.memory.Flushable)
+	if uncounted, collection := m.budget.Uncounted(); collection != m.collection {
+		m.collection = collection
+		m.memory.Collected(m.series.Used() + uncounted)
 	}
 
 	room := m.memory.Room()
@@ -83,6 +105,7 @@ func (l *seriesLimit) measureLocked() {
 	}
 	l.setRoom(room)
 	m.held.Store(m.memory.Held())
+	m.lasting.Store(m.memory.Lasting())
 	m.tight.Store(m.memory.IsTight())
 	m.dueAt.Store(l.resident.Load() + room.Counted/measurePart)
 }
@@ -108,6 +131,14 @@ func (h *Host) HeldMemory() int64 {
 		return 0
 	}
 	return h.series.meter.held.Load()
+}
+
+// LastingMemory is HeldMemory without what only one or two collections have seen, such as a merge.
+func (h *Host) LastingMemory() int64 {
+	if h.series.meter == nil {
+		return 0
+	}
+	return h.series.meter.lasting.Load()
 }
 
 // followMemory belongs to the upkeep loop.

@@ -2,7 +2,6 @@ package host
 
 import (
 	"math"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -27,19 +27,14 @@ func (r *rig) refusedIn(entry []byte) int {
 // Each node is the full one in turn, so two of them are backups whichever leads.
 func TestANodeAtItsCeilingGetsNoNewSeriesFromAnyPrimary(t *testing.T) {
 	t.Parallel()
-	const memory = 1 << 30
-	var full atomic.Value
-	full.Store(cluster.ID(""))
+	const bytes = 1 << 30
+	var full cluster.ID
+	budgets := map[cluster.ID]*memory.Budget{}
 	r := newRig(t, 3, 1, func(cfg *Config) {
-		id := cfg.ID
-		cfg.MaxSeries = memory / cluster.MemoryPerSeries
-		cfg.Memory = memory
-		cfg.Heap = func() (int64, bool) {
-			if full.Load() == id {
-				return memory, true
-			}
-			return 0, true
-		}
+		cfg.MaxSeries = bytes / cluster.MemoryPerSeries
+		cfg.Memory = bytes
+		cfg.Budget = memory.New(bytes)
+		budgets[cfg.ID] = cfg.Budget
 	})
 	r.control.edit(func(m *cluster.Map) { m.Reached = level.Grown })
 	r.heal()
@@ -47,14 +42,21 @@ func TestANodeAtItsCeilingGetsNoNewSeriesFromAnyPrimary(t *testing.T) {
 	require.Zero(t, r.refusedIn(known))
 	next := 10
 	refusesOneMore := func() bool {
+		for id, budget := range budgets {
+			if id == full {
+				budget.Collected(bytes)
+			} else {
+				budget.Collected(0)
+			}
+		}
 		next++
 		return r.refusedIn(scrapeOf("web", next, next+1, time.Now())) == 1
 	}
 	for _, n := range r.nodes {
-		full.Store(n.id)
+		full = n.id
 		r.eventually("a new series is refused", refusesOneMore)
 		require.Zero(t, r.refusedIn(known))
-		full.Store(cluster.ID(""))
+		full = ""
 		r.eventually("a new series gets in", func() bool { return !refusesOneMore() })
 	}
 }

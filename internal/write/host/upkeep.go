@@ -205,7 +205,12 @@ func (h *Host) inCapturingTurn(sh *store.Shard, f func() error) error {
 	if h.cfg.Memory == 0 || bytes <= h.cfg.Memory/largePart {
 		return h.inTurn(h.capturing, f)
 	}
-	return h.inTurn(h.capturingLarge, func() error { return h.inTurn(h.capturing, f) })
+	return h.inTurn(h.capturingLarge, func() error {
+		// A checkpoint frees memory, so it never waits for any. Queries make way for it.
+		h.series.meter.checkpoints.Add(bytes)
+		defer h.series.meter.checkpoints.Release(bytes)
+		return h.inTurn(h.capturing, f)
+	})
 }
 
 // inTurn runs f once it has one of the turns.

@@ -53,6 +53,9 @@ func (m *Memory) Collected(heap int64) {
 // Held returns the bytes that summaries and queries cannot have.
 func (m *Memory) Held() int64 { return m.Series.Bytes + m.Flushable + m.others[0] }
 
+// Lasting is Held with the least that the last collections have found beside the series.
+func (m *Memory) Lasting() int64 { return m.Series.Bytes + m.Flushable + slices.Min(m.others[:]) }
+
 // IsTight reports whether the node is close to its ceiling.
 func (m *Memory) IsTight() bool { return m.Held() > m.share(tightPercent) }
 

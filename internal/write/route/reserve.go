@@ -1,9 +1,8 @@
 package route
 
 import (
-	"golang.org/x/sync/semaphore"
-
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
 )
 
 // reserve changes the request's share of the Writer's memory without waiting,
@@ -25,7 +24,7 @@ func (r *Request) reserve(size int64) bool {
 }
 
 // repay gives a lender up to size of what it is owed, and returns the rest of size.
-func repay(lender *semaphore.Weighted, owed *int64, size int64) int64 {
+func repay(lender *memory.Pool, owed *int64, size int64) int64 {
 	paid := min(size, *owed)
 	if paid > 0 {
 		*owed -= paid

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/memory"
 )
 
 const (
@@ -34,7 +35,8 @@ const (
 // in the order in which they came, and the one after the last that was found is nearly always the next. Only the first
 // of such a run costs a search of the index and its cache misses. The zero value is empty.
 type table struct {
-	limit int // of keys, if fewer than maxKeys; 0 for no such limit
+	cache   *memory.Cache // nil if only maxKeys bounds the table
+	counted int           // the keys that cache has been told of; guarded by mu
 
 	mu     sync.RWMutex
 	index  keyIndex
@@ -164,11 +166,13 @@ func (t *table) prefetch(list []series) {
 func (t *table) put(list ...series) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	defer t.countLocked()
+	limit := t.limit()
 	for i := range list {
 		k, p := storedKey(list[i].key), list[i].place
 		pos, found := t.find(k)
 		if !found {
-			if t.keys >= maxKeys || (t.limit > 0 && t.keys >= t.limit) {
+			if t.keys >= limit {
 				continue
 			}
 			pos = t.take()
@@ -229,6 +233,7 @@ func (t *table) age() {
 func (t *table) agePage(n uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	defer t.countLocked()
 	p, live := t.pages[n], 0
 	if p == nil {
 		return
@@ -257,4 +262,46 @@ func (t *table) len() int {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.keys
+}
+
+// joinBudget bounds the table in bytes, and has it give way to the process' work.
+func (t *table) joinBudget(budget *memory.Budget, bytes int64) {
+	t.cache = budget.Cache("known series", bytes, t.trim)
+}
+
+// limit returns the keys that the table may hold now.
+func (t *table) limit() int {
+	if t.cache == nil {
+		return maxKeys
+	}
+	return int(min(t.cache.Limit()/keyBytes+1, maxKeys))
+}
+
+func (t *table) countLocked() {
+	if t.cache != nil {
+		t.cache.Add(int64(t.keys-t.counted) * keyBytes)
+		t.counted = t.keys
+	}
+}
+
+// trim forgets whole pages of series until the table is within its limit. Their next samples travel with their labels.
+func (t *table) trim() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer t.countLocked()
+	limit := t.limit()
+	for n := uint32(0); int(n) < len(t.pages) && t.keys > limit; n++ {
+		p := t.pages[n]
+		if p == nil || t.tail/pageLen == n {
+			continue
+		}
+		for i := range p {
+			if p[i].a != 0 {
+				t.index.remove(p[i].key(), n*pageLen+uint32(i))
+				t.keys--
+			}
+		}
+		t.pages[n] = nil
+		t.free = append(t.free, n)
+	}
 }

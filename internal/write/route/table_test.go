@@ -18,6 +18,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/write/keys"
 )
@@ -145,4 +146,30 @@ func BenchmarkHash(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestTheTableGivesWayToWork(t *testing.T) {
+	const bytes, known = 1 << 30, 100_000
+	budget := memory.New(bytes)
+	var tab table
+	tab.joinBudget(budget, known*keyBytes)
+	list := numbered(2 * known)
+	tab.put(list...)
+	require.InDelta(t, known, tab.len(), 1)
+
+	budget.Collected(bytes)
+	require.InDelta(t, known/16, tab.len(), pageLen)
+	require.EqualValues(t, tab.len()*keyBytes, tab.cache.Used())
+	found := 0
+	for _, s := range list {
+		if p := tab.get(s.key); p.ref != noRef {
+			require.Equal(t, s.place, p)
+			found++
+		}
+	}
+	require.Equal(t, tab.len(), found)
+
+	budget.Collected(0)
+	tab.put(list[:known/2]...)
+	require.Equal(t, list[known/2-1].place, tab.get(list[known/2-1].key))
 }

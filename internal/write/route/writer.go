@@ -26,6 +26,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
@@ -74,6 +75,8 @@ type Config struct {
 	// Memory, 1 GiB by default, bounds the bytes that requests in progress hold, as does usefulMemory.
 	// Small ones may have a quarter more. The table of known series may take twice Memory.
 	Memory int64
+	// Budget is the process', which may have less than Memory to spare. It may be nil.
+	Budget *memory.Budget
 	// Timeout is how long a request waits for memory and for its shards before
 	// it is refused; 15 s by default.
 	Timeout time.Duration
@@ -101,12 +104,12 @@ type Writer struct {
 	metrics     metrics
 	hasher      Hasher
 	shares      shares
-	memory      *semaphore.Weighted
-	spare       *semaphore.Weighted // for small requests while memory is full; no one waits for it
-	overdraft   *semaphore.Weighted // for requests that must grow and cannot step aside
-	window      window              // of series that are under way with their labels
-	aside       atomic.Int64        // bytes held by requests that have given back their shares
-	heldBack    atomic.Int64        // bytes held by requests that wait for Config.Backlog
+	memory      *memory.Pool
+	spare       *memory.Pool // for small requests while memory is full; no one waits for it
+	overdraft   *memory.Pool // for requests that must grow and cannot step aside
+	window      window       // of series that are under way with their labels
+	aside       *memory.Pool // bytes held by requests that have given back their shares
+	heldBack    atomic.Int64 // bytes held by requests that wait for Config.Backlog
 	uploadQueue uploadQueue
 	hungCalls   atomic.Int32 // of Scratch files
 	detours     detours
@@ -151,14 +154,18 @@ func New(cfg Config) *Writer {
 	if cfg.AgreedNow == nil {
 		cfg.AgreedNow = cfg.Now
 	}
-	tableKeys := int(2 * cfg.Memory / keyBytes)
+	tableBytes := 2 * cfg.Memory
 	cfg.Memory = min(cfg.Memory, usefulMemory)
-	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: keys.NewHasher(rand.Text()), memory: semaphore.NewWeighted(cfg.Memory)}
-	w.spare, w.overdraft = semaphore.NewWeighted(cfg.Memory/4), semaphore.NewWeighted(w.overdraftLimit())
+	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: keys.NewHasher(rand.Text())}
+	w.memory = cfg.Budget.Pool("writes", memory.Limits{Most: cfg.Memory, Sure: cfg.Memory / 8})
+	w.spare = cfg.Budget.Pool("writes", memory.Limits{Most: cfg.Memory / 4, Sure: cfg.Memory / 8, Urgent: true})
+	w.overdraft = cfg.Budget.Pool("writes", memory.Limits{Most: w.overdraftLimit(), Urgent: true})
+	w.aside = cfg.Budget.Pool("writes", memory.Limits{})
 	w.window.main, w.window.second = semaphore.NewWeighted(windowPerMember), semaphore.NewWeighted(windowPerMember)
 	w.uploadQueue = uploadQueue{capacity: cfg.Memory / 2, bodies: map[*arrival]bool{}}
 	w.uploadQueue.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, capacity: spoolBytes, logger: cfg.Logger}
-	w.series.limit, w.described.limit = tableKeys+1, tableKeys/16+1
+	w.series.joinBudget(cfg.Budget, tableBytes)
+	w.described.joinBudget(cfg.Budget, tableBytes/16)
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(writeBatch) }

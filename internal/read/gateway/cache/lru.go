@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -20,6 +21,7 @@ const (
 // It is safe for concurrent use.
 type LRU[K comparable, V any] struct {
 	limit, largest int64
+	account        *memory.Cache
 	ownerOf        func(K) tenant.Scope
 
 	mu      sync.Mutex
@@ -51,7 +53,18 @@ func NewLRU[K comparable, V any](limit int64, ownerOf func(K) tenant.Scope) *LRU
 
 // NewBriefLRU is NewLRU for items that are not worth keeping after a shorter idle time.
 func NewBriefLRU[K comparable, V any](limit int64, idle time.Duration, ownerOf func(K) tenant.Scope) *LRU[K, V] {
-	return &LRU[K, V]{limit: limit, largest: limit / 8, ownerOf: ownerOf, idle: idle, items: map[K]*item[K, V]{}, shelves: map[tenant.Scope]*shelf{}}
+	c := &LRU[K, V]{limit: limit, largest: limit / 8, ownerOf: ownerOf, idle: idle, items: map[K]*item[K, V]{}, shelves: map[tenant.Scope]*shelf{}}
+	return c.Within(nil, "")
+}
+
+// Within makes an empty map give way to the work of a process, and returns the map.
+func (c *LRU[K, V]) Within(budget *memory.Budget, name string) *LRU[K, V] {
+	c.account = budget.Cache(name, c.limit, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.trimLocked()
+	})
+	return c
 }
 
 // ShareLoad says among how many gateways the requests are spread.
@@ -128,6 +141,9 @@ func (c *LRU[K, V]) resizeLocked(it *item[K, V], to tier, bytes int64) {
 	s.bytes[to] += bytes
 	s.total += more
 	c.total += more
+	if more != 0 {
+		c.account.Add(more)
+	}
 	it.tier, it.bytes = to, bytes
 	heap.Fix(&c.bySize, s.index)
 }
@@ -191,9 +207,13 @@ func (c *LRU[K, V]) evictLocked(changed *shelf, now time.Time) {
 	} else if changed != nil {
 		c.dropIdleLocked(changed, now)
 	}
-	for c.total > c.limit {
+	c.trimLocked()
+}
+
+func (c *LRU[K, V]) trimLocked() {
+	for limit := c.account.Limit(); c.total > limit; {
 		s := c.bySize[0]
-		c.dropLocked(c.oldestLocked(s, s.toTakeFrom(s.total-(c.total-c.limit))))
+		c.dropLocked(c.oldestLocked(s, s.toTakeFrom(s.total-(c.total-limit))))
 	}
 }
 

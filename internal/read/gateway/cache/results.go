@@ -3,6 +3,7 @@ package cache
 import (
 	"time"
 
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -15,6 +16,13 @@ func NewResults(limit int64) *Results {
 	ownerOf := func(k Key) tenant.Scope { return k.Tenants }
 	c := &Results{NewLRU[Key, *Entry](limit/3*2, ownerOf), NewLRU[Key, *Entry](limit/3, ownerOf)}
 	c.plain.largest, c.warm.largest = limit/8, limit/6
+	return c
+}
+
+// Within is as for an LRU.
+func (c *Results) Within(budget *memory.Budget) *Results {
+	c.plain.Within(budget, "results")
+	c.warm.Within(budget, "results")
 	return c
 }
 

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory/outlet"
 	"harborline.example/tidemark/internal/read/gateway/engine"
-	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/suite"
 )
 

@@ -20,12 +20,12 @@ import (
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/exchange"
 	"harborline.example/tidemark/internal/read/gateway/gather"
-	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
@@ -75,6 +75,7 @@ type Config struct {
 	// Memory is in bytes. Running queries may take half of it, those that have queued a quarter more, and cached
 	// results a quarter. One query may hold a quarter at a time.
 	Memory   int64
+	Budget   *memory.Budget // the process', which may have less than Memory to spare; it may be nil
 	NoCache  bool           // turns the result cache off, to measure what it earns
 	Timeout  time.Duration  // how long a query waits out a failover; 0 means gather.DefaultTimeout
 	HotReads int            // reads a second from which a summary's queries share rounds; 0 means gather.DefaultHotReads
@@ -108,7 +109,7 @@ type Engine struct {
 	unparsed       *unparsed
 	looks          *rate.Limiter               // of slow queries for their summaries
 	counted        atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
-	inUse          atomic.Int64                // bytes charged to running queries
+	running        *memory.Pool                // what queries have been charged
 	large          largeQueue
 	widest         int // the most steps to evaluate at once, however little memory they take
 	breadths       breadths
@@ -148,9 +149,9 @@ func New(cfg Config) *Engine {
 			Source: cfg.Source, Pool: cfg.Pool, Timeout: cfg.Timeout, HotReads: cfg.HotReads, Contain: contained, Registerer: cfg.Registerer,
 			OnSmallRead: cfg.OnSmallRead,
 		}),
-		splits:         cache.NewBriefLRU[*record, *query](cfg.Memory/64, splitIdle, func(r *record) tenant.Scope { return r.scope }),
-		records:        cache.NewLRU[splitKey, *record](cfg.Memory/16, func(k splitKey) tenant.Scope { return k.scope }),
-		results:        cache.NewResults(cfg.Memory / 4),
+		splits:         cache.NewBriefLRU[*record, *query](cfg.Memory/64, splitIdle, func(r *record) tenant.Scope { return r.scope }).Within(cfg.Budget, "parsed queries"),
+		records:        cache.NewLRU[splitKey, *record](cfg.Memory/16, func(k splitKey) tenant.Scope { return k.scope }).Within(cfg.Budget, "parsed queries"),
+		results:        cache.NewResults(cfg.Memory / 4).Within(cfg.Budget),
 		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory/256, func(k driftKey) tenant.Scope { return k.scope }),
 		owners:         cache.NewLRU[ownerKey, plan.Owner](cfg.Memory/256, func(k ownerKey) tenant.Scope { return k.scope }),
 		unparsed:       newUnparsed(),
@@ -160,7 +161,8 @@ func New(cfg Config) *Engine {
 		leastExchanged: leastExchanged,
 		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
 		looks:          rate.NewLimiter(maxLooks, maxLooks),
-		large:          largeQueue{turns: sched.New(largeTurns), unsent: outlet.NewPool(cfg.Memory / 8), brief: outlet.NewPool(cfg.Memory / 8)},
+		large:          largeQueue{turns: sched.New(largeTurns), unsent: answerPool(cfg), brief: answerPool(cfg)},
+		running:        cfg.Budget.Pool("queries", memory.Limits{Sure: cfg.Memory / 16}),
 		widest:         math.MaxInt,
 		leastGain:      secondRoundCost,
 		promql: promql.NewEngine(promql.EngineOpts{

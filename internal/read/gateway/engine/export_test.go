@@ -12,14 +12,14 @@ func (e *Engine) Leaving() bool { return e.exchange.Leaving() > 0 }
 func (e *Engine) SliceAt(steps int) { e.widest = steps }
 
 // Occupy makes e count more bytes as being in use by other queries.
-func (e *Engine) Occupy(bytes int64) { e.inUse.Add(bytes) }
+func (e *Engine) Occupy(bytes int64) { e.running.Add(bytes) }
 
 // JoinOnShards makes e send every join that it can to the shards, however small.
 func (e *Engine) JoinOnShards() { e.leastGain = -1 << 62 }
 
 // Held returns the bytes, turns and places in queues that running queries hold.
 func (e *Engine) Held() []int64 {
-	held := []int64{e.inUse.Load(), int64(e.large.turns.PressureOf(sched.Fresh).Backlog), int64(e.large.turns.Running())}
+	held := []int64{e.running.Used(), int64(e.large.turns.PressureOf(sched.Fresh).Backlog), int64(e.large.turns.Running())}
 	for range e.large.loads.Range {
 		held = append(held, 1)
 	}
@@ -52,3 +52,5 @@ func (r *Result) Lenient() bool { return r.lenient }
 
 // SplitBytes returns the memory of the splits that e keeps, apart from their records.
 func (e *Engine) SplitBytes() int64 { return e.splits.Bytes() }
+
+func (e *Engine) CachedBytes() int64 { return e.results.Bytes() }

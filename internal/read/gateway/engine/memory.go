@@ -9,8 +9,9 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/memory/outlet"
 	"harborline.example/tidemark/internal/read/gateway/cache"
-	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/sched"
 )
 
@@ -38,22 +39,25 @@ func (a *account) limit() int64 { return a.e.cfg.Memory / 4 }
 func (a *account) charge(bytes int) error {
 	a.bytes += int64(bytes)
 	a.peak = max(a.peak, a.bytes)
-	all := a.e.inUse.Add(int64(bytes))
+	all := a.e.running.Add(int64(bytes))
 	limit := a.limit()
 	if a.inTurn {
 		all -= limit
 	}
+	isSmall := a.bytes <= limit/256
 	switch {
 	case a.bytes > limit:
 		return fault.Limit("the query needs more than %d MiB on the gateway; aggregate, select fewer series or use a longer step", limit>>20)
-	case all > 2*limit && a.bytes > limit/256: // Small queries go on while large ones fill the memory.
+	case all > 2*limit && !isSmall: // Small queries go on while large ones fill the memory.
+		return errFull
+	case bytes > 0 && a.e.running.Overdraws(isSmall || a.inTurn):
 		return errFull
 	}
 	return nil
 }
 
 func (a *account) release() {
-	a.e.inUse.Add(-a.bytes)
+	a.e.running.Release(a.bytes)
 	a.bytes = 0
 	a.peak = 0
 }
@@ -65,6 +69,10 @@ type largeQueue struct {
 	unsent *outlet.Pool // large answers that are on their way to clients
 	brief  *outlet.Pool // and the smaller ones, which never wait for those
 	loads  sync.Map     // from a cache.Key to a channel that is closed when its load ends
+}
+
+func answerPool(cfg Config) *outlet.Pool {
+	return outlet.NewPool(cfg.Budget, "answers", memory.Existing(cfg.Memory/8))
 }
 
 // holdAnswer counts an answer until its client has it. If clients are slow, it waits for room. A large one waits in a turn, and

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/rpc"
@@ -217,4 +219,25 @@ func TestAQueryBetweenSlicesHoldsLittleThatIsNotCharged(t *testing.T) {
 		require.Less(t, during-heap(), charged+3<<20, query)
 		runtime.KeepAlive(m)
 	}
+}
+
+func TestAFullProcessDropsItsCachesAndRefusesOnlyLargeQueries(t *testing.T) {
+	const bytes = 1 << 30
+	budget := memory.New(bytes)
+	g := noisyWorld(t, 200).gateway(engine.Config{Memory: aMegabyte, Budget: budget})
+	for i := range 30 {
+		require.NotNil(t, g.check(lastHour(fmt.Sprint(`sum(load) + `, i), noon)))
+	}
+	cached := g.CachedBytes()
+	budget.Collected(bytes)
+	require.Greater(t, cached, int64(aMegabyte/4/16))
+	require.LessOrEqual(t, g.CachedBytes(), int64(aMegabyte/4/16))
+	require.NotNil(t, g.check(engine.Request{Query: `sum(load)`, End: noon}))
+	large := engine.Request{Query: giantJoin, End: noon}
+	g.Occupy(aMegabyte / 16)
+	_, err := g.Query(t.Context(), large)
+	require.Equal(t, fault.KindRefused, fault.KindOf(err))
+
+	budget.Collected(0)
+	require.NotNil(t, g.check(large))
 }

@@ -15,7 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
-	"harborline.example/tidemark/internal/read/gateway/outlet"
+	"harborline.example/tidemark/internal/memory/outlet"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/page"
 	"harborline.example/tidemark/internal/read/shared/shardapi"

@@ -261,6 +261,6 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 				src.attest.Status = shardapi.NoSummary
 				return scan.Cost{}, nil
 			}
-			return read(ctx, t.Table, src.Shard, src.attest)
+			return read(WithCharge(ctx, q.held.grow), t.Table, src.Shard, src.attest)
 		})
 }

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -19,17 +19,20 @@ var errNodeFull = errors.New("the node's memory for queries is in use")
 // errTooLarge is inside the error of a query that passes its own limit.
 var errTooLarge = errors.New("select fewer series, or use a shorter range or a longer step")
 
-// memory accounts for what reads hold, from their selections to their replies. A read that finds it full gives back what it
-// has, and starts again in a place that reads take one at a time, where others cannot stop it. So none is refused, and all
-// together hold at most the limit, a quarter for small and summary reads, an eighth for tenants that hold little, a half for
+// roomWait is how long the query that has the place waits for the process to have room.
+const roomWait = 5 * time.Second
+
+// readMemory accounts for what reads hold, from their selections to their replies. A read that finds it full, or the process,
+// gives back what it has, and starts again in a place that reads take one at a time, where other reads cannot stop it.
+// All together hold at most the limit, a quarter for small and summary reads, an eighth for tenants that hold little, a half for
 // that place and a quarter for replies.
-type memory struct {
-	limit  int64        // one query may have half
-	shared func() int64 // in the place of limit if the node's series leave less
-	used   atomic.Int64
-	peak   atomic.Int64 // of used: see TakePeakMemory
-	place  *sched.Cores
-	unsent *semaphore.Weighted // bytes of large replies that gateways have yet to fetch
+type readMemory struct {
+	limit      int64
+	queryLimit func() int64 // half of limit, unless the node's series leave less
+	running    *memory.Pool
+	place      *sched.Cores
+	placed     *memory.Pool // what the query in the place has waited for
+	unsent     *memory.Pool // large replies that gateways have yet to fetch
 
 	mu       sync.Mutex
 	holdings map[tenant.Scope]*holding
@@ -38,26 +41,30 @@ type memory struct {
 // A holding is what one tenant's reads hold.
 type holding struct {
 	owner tenant.Scope
-	reads int // guarded by memory.mu
+	reads int // guarded by readMemory.mu
 	used  atomic.Int64
 }
 
-func newMemory(limit int64) *memory {
-	m := &memory{limit: limit, place: sched.New(1), unsent: semaphore.NewWeighted(limit / 4), holdings: map[tenant.Scope]*holding{}}
-	m.shared = func() int64 { return m.limit }
+func newMemory(budget *memory.Budget, limit int64) *readMemory {
+	m := &readMemory{
+		limit: limit, place: sched.New(1), holdings: map[tenant.Scope]*holding{},
+		running: budget.Pool("reads", memory.Limits{Sure: limit / 8}),
+		placed:  budget.Pool("reads", memory.Limits{Most: limit, Urgent: true}),
+		unsent:  budget.Pool("replies", memory.Existing(limit/4)),
+	}
+	m.queryLimit = func() int64 { return m.limit / 2 }
 	return m
 }
 
-// TakePeakMemory returns about the most that reads have held since the last call.
-func (s *Service) TakePeakMemory() int64 { return s.memory.peak.Swap(s.memory.used.Load()) }
-
 // allowance is what one query holds. Its workers share it.
 type allowance struct {
-	memory *memory
-	tenant *holding // set by open
-	used   atomic.Int64
-	urgent bool          // it is reading a summary, which the exact path must not push out
-	place  *sched.Worker // set once it has that
+	memory  *readMemory
+	tenant  *holding // set by open
+	used    atomic.Int64
+	urgent  bool          // it is reading a summary, which the exact path must not push out
+	place   *sched.Worker // set once it has that
+	peak    atomic.Int64  // of used
+	awaited int64         // of readMemory.placed
 }
 
 // open says whose the query is. It comes before any grow.
@@ -74,32 +81,55 @@ func (a *allowance) open(owner tenant.Scope) {
 
 // grow records n more bytes, and fails if that passes a limit.
 func (a *allowance) grow(n int64) error {
-	limit := a.memory.shared()
+	m := a.memory
 	own := a.used.Add(n)
-	all := a.memory.used.Add(n)
+	all := m.running.Add(n)
 	tenants := a.tenant.used.Add(n)
-	if most := min(a.memory.limit/2, 2*limit); own > most {
+	if most := m.queryLimit(); own > most {
 		return fault.Limit("the query needs more than %d MiB on one node; %w", most>>20, errTooLarge)
 	}
-	if all > a.memory.peak.Load() {
-		a.memory.peak.Store(all)
-	}
-	if free := limit + limit*3/8 - all; tenants <= free { // It holds no more than it leaves.
+	if n <= 0 {
 		return nil
 	}
-	if a.urgent || own <= limit/256 {
+	a.peak.Store(max(own, a.peak.Load()))
+	isSmall := own <= m.limit/256
+	hasPlace := a.place != nil
+	if !isSmall && own > a.awaited && m.running.Overdraws(a.urgent || hasPlace) {
+		return errNodeFull
+	}
+	limit := m.limit
+	if free := limit + limit*3/8 - all; hasPlace || tenants <= free { // It holds no more than it leaves.
+		return nil
+	}
+	if a.urgent || isSmall {
 		limit += limit / 4
 	}
-	if n > 0 && all > limit && a.place == nil {
+	if all > limit {
 		return errNodeFull
 	}
 	return nil
 }
 
+type chargeKey struct{}
+
+// WithCharge returns the context for a SummaryReader. See ChargeOf.
+func WithCharge(ctx context.Context, charge func(bytes int64) error) context.Context {
+	return context.WithValue(ctx, chargeKey{}, charge)
+}
+
+// ChargeOf returns the function with which a SummaryReader counts what its tables take while they fill. Several goroutines may
+// call it. The reader must stop if it fails, and in any case give all back, since the caller then counts the result.
+func ChargeOf(ctx context.Context) func(bytes int64) error {
+	if charge, ok := ctx.Value(chargeKey{}).(func(int64) error); ok {
+		return charge
+	}
+	return func(int64) error { return nil }
+}
+
 // shrink gives back all but keep bytes.
 func (a *allowance) shrink(keep int64) {
 	change := keep - a.used.Swap(keep)
-	a.memory.used.Add(change)
+	a.memory.running.Add(change)
 	a.tenant.used.Add(change)
 }
 
@@ -109,6 +139,7 @@ func (a *allowance) release() {
 	}
 	a.shrink(0)
 	if a.place != nil {
+		a.memory.placed.Release(a.awaited)
 		a.place.End()
 	}
 	m := a.memory
@@ -120,16 +151,34 @@ func (a *allowance) release() {
 	}
 }
 
-// awaitPlace waits, without a core, until the node's being full cannot stop the query.
+// awaitPlace waits, without a core, until other reads cannot stop the query. If it has that place already, the process was short.
 func (q *query) awaitPlace() error {
 	q.worker.End()
+	if q.held.place != nil {
+		return q.held.awaitRoom(q.ctx)
+	}
 	q.held.place = q.memory.place.BeginFor(q.owner, q.class)
 	q.held.place.Expect(2 * q.worker.Worked())
 	return q.held.place.Wait(q.ctx)
 }
 
+// awaitRoom waits until the process has twice what the query had reached, and keeps that from other work.
+func (a *allowance) awaitRoom(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, roomWait)
+	defer cancel()
+	m, reached := a.memory, a.peak.Load()
+	m.placed.Release(a.awaited)
+	a.awaited = 0
+	wanted := max(min(2*reached, m.queryLimit()), reached)
+	if m.placed.Acquire(ctx, wanted) != nil {
+		return fault.Refused("a node is short of memory for this query; retry in a few seconds")
+	}
+	a.awaited = wanted
+	return nil
+}
+
 // holdReply counts a reply until its call ends. It waits for room, so that slow gateways hold up the large reads behind it.
-func (m *memory) holdReply(call context.Context, bytes int64) error {
+func (m *readMemory) holdReply(call context.Context, bytes int64) error {
 	if bytes <= m.limit/256 {
 		return nil
 	}

@@ -33,7 +33,7 @@ func newMetrics(reg prometheus.Registerer, s *Service) *metrics {
 	}, []string{"path"})
 	f.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_node_read_memory_bytes", Help: "Memory held by the results of running reads.",
-	}, func() float64 { return float64(s.memory.used.Load()) })
+	}, func() float64 { return float64(s.memory.running.Used()) })
 	path := func(name string) pathMetrics {
 		return pathMetrics{seconds.WithLabelValues(name), samples.WithLabelValues(name)}
 	}

@@ -37,5 +37,5 @@ func TestASeriesLongerThanTheNodesMemoryBecomesAPivot(t *testing.T) {
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(4*memory))
 
 	require.Len(t, read(10_000).Series, 1)
-	require.Zero(t, n.memory.used.Load())
+	require.Zero(t, n.memory.running.Used())
 }

@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
@@ -82,9 +83,11 @@ type Config struct {
 	Map func() *cluster.Map
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
 	Memory int64
-	// Shared, if set, returns how much of Memory the queries may hold side by side at present. It must be quick.
-	Shared func() int64
-	Cores  *sched.Cores // by default the process'
+	// Budget is the process', which may have less than Memory to spare. It may be nil.
+	Budget *memory.Budget
+	// QueryLimit, if set, returns what one query may have on a node that is nearly full of series. It must be quick.
+	QueryLimit func() int64
+	Cores      *sched.Cores // by default the process'
 	// OnRead, if set, is told what each shard's part of a read has cost. The metric is empty unless the read is a leaf of one.
 	OnRead func(shard cluster.ShardID, metric string, worked time.Duration)
 	// CPU, if set, returns the node's cluster.Effort.CPU.
@@ -101,7 +104,7 @@ const (
 // Service answers reads. It is safe for concurrent use.
 type Service struct {
 	cfg     Config
-	memory  *memory
+	memory  *readMemory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
 	costs   readCosts
@@ -126,9 +129,9 @@ func New(cfg Config) *Service {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
-	s := &Service{cfg: cfg, memory: newMemory(cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
-	if cfg.Shared != nil {
-		s.memory.shared = cfg.Shared
+	s := &Service{cfg: cfg, memory: newMemory(cfg.Budget, cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
+	if cfg.QueryLimit != nil {
+		s.memory.queryLimit = cfg.QueryLimit
 	}
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s

@@ -75,7 +75,7 @@ func newNode(tb testing.TB, perShard int, cfg Config) *node {
 	cfg.Shards, cfg.Plans, cfg.Summaries, cfg.Cores = n, n, n, cmp.Or(cfg.Cores, sched.New(runtime.GOMAXPROCS(0)))
 	n.Service = New(cfg)
 	tb.Cleanup(func() {
-		require.Zero(tb, n.memory.used.Load(), "memory")
+		require.Zero(tb, n.memory.running.Used(), "memory")
 		require.Zero(tb, n.cfg.Cores.Running(), "cores")
 		require.Zero(tb, n.memory.place.Running())
 	})
@@ -310,7 +310,7 @@ func TestAFullNodeTakesLargeExactReadsOneAtATime(t *testing.T) {
 
 func TestRepliesThatAreNotFetchedHoldUpOnlyLargeOnes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		m := newMemory(1 << 20)
+		m := newMemory(nil, 1<<20)
 		first, sent := context.WithCancel(t.Context())
 		require.NoError(t, m.holdReply(first, 1<<19))
 		require.NoError(t, m.holdReply(t.Context(), 1<<10))

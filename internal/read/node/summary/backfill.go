@@ -31,12 +31,12 @@ func (k *Keeper) backfill(p *part, oldest int64, sc *scratch) {
 		return
 	}
 	runs := k.runsWith(first, sc)
-	if release := k.reserve(runs, sc); release != nil {
+	if release, err := k.reserve(runs, sc); err == nil {
 		defer release()
 		finishRuns(runs, sc)
 	} else {
 		for _, r := range runs {
-			r.err = errFeedLost // The keeper is closing.
+			r.err = err
 		}
 	}
 	for _, r := range runs {

@@ -38,13 +38,16 @@ func (k *Keeper) limit() int64 { return k.Budget() - k.Budget()/6 }
 
 func (k *Keeper) overBudget() bool { return k.bytes.Load() > k.limit() }
 
+// mustEvict reports whether the summaries are too far over their limit to wait for the planner.
+func (k *Keeper) mustEvict() bool { return k.bytes.Load() > k.Budget()-k.Budget()/12 }
+
 // enforceBudget decides which summaries must go and which may come back, and reports whether there are any.
 func (k *Keeper) enforceBudget(st *state) bool {
 	now := st.clock.Load()
 	if !k.overBudget() {
 		k.fitted = now
 	} else {
-		urgent := now-k.fitted > plannerTimeout || k.bytes.Load() > k.Budget()-k.Budget()/12
+		urgent := now-k.fitted > plannerTimeout || k.mustEvict()
 		return k.evict(st, k.bytes.Load()-k.limit()+k.limit()/32, urgent)
 	}
 	capacity := k.limit() - k.bytes.Load()

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/contain"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/sched"
@@ -44,6 +44,7 @@ type Config struct {
 	Budget  int64            // bytes for all summaries; 0 is no limit
 	Upkeep  time.Duration    // the time in each minute that upkeep may take, on all cores together; 0 is no limit
 	Spare   func() int64     // further bytes that they may use for now, or fewer if negative; asked at each tick, and may be nil
+	Process *memory.Budget   // may be nil
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
 	// OnWork, if set, is told what each piece of upkeep or warm-up has cost.
@@ -64,7 +65,7 @@ const tick = time.Second
 type Keeper struct {
 	cfg        Config
 	state      atomic.Pointer[state]
-	bytes      atomic.Int64
+	bytes      account
 	spare      atomic.Int64
 	examined   atomic.Int64 // the sum of visit.examined
 	batch      int
@@ -73,7 +74,7 @@ type Keeper struct {
 	slowWarmer warmer
 	slowTime   allowance
 	share      timeShare
-	runs       *semaphore.Weighted // bytes of the runs of backfill that are under way
+	runs       *memory.Pool // bytes of the runs of backfill that are under way
 	savings    savings
 	saver      saver
 	spillFile  *spillFile
@@ -130,7 +131,8 @@ func newKeeper(cfg Config) *Keeper {
 	k.share.perMinute = cfg.Upkeep
 	k.helpers.cores = cfg.Cores
 	k.helpers.each = stripsPerHelper
-	k.runs = semaphore.NewWeighted(4 * runBytesOf(cfg.Budget))
+	k.bytes = account{keeper: k, pool: cfg.Process.Pool("summaries", memory.Limits{Sure: cfg.Budget / 8})}
+	k.runs = cfg.Process.Pool("backfill", memory.Existing(4*runBytesOf(cfg.Budget)))
 	k.warmer.wake, k.slowWarmer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))
 	k.opened = cfg.Now().UnixMilli()
@@ -166,6 +168,7 @@ func (k *Keeper) Close() {
 		}
 	}
 	k.running.Wait()
+	k.bytes.pool.Set(0)     // The process may outlive the keeper.
 	_ = k.spillFile.close() // It is a cache.
 }
 

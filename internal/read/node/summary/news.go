@@ -2,6 +2,7 @@ package summary
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -28,6 +29,9 @@ const (
 
 // inboxBytes is what a place in an inbox counts as in the budget: a pointer, and as much again for the room to grow.
 const inboxBytes = 16
+
+// absorbAtOnce is how much news makes a part grow by about growthStep.
+const absorbAtOnce = 2048
 
 // followLocked hands out what has changed in the shard, and reports whether the feed is still good.
 func (f *feed) followLocked() bool {
@@ -105,6 +109,7 @@ func (f *feed) tellLocked(n *news) {
 		f.revision.Add(1)
 	}
 	started := f.started.Load()
+	unpaid := int64(unsafe.Sizeof(*n)) + int64(n.Series.Labels().ByteSize()) // The first part that takes the news pays for it.
 	f.family.candidates(n.Series.Labels(), func(s *summary) {
 		if s.seq > started || (n.Kind == cut && !s.reads(n.until)) {
 			return
@@ -124,7 +129,7 @@ func (f *feed) tellLocked(n *news) {
 			f.parts = slices.Insert(f.parts, i, newEmptyPart(s, f))
 		}
 		p := f.parts[i]
-		if !sure || p.blind.Load() {
+		if !sure || p.blind.Load() || (p.inboxBytes > growthStep && s.total.isOverrun()) {
 			f.detachLocked(p)
 			p.makeBlind()
 			return
@@ -133,14 +138,17 @@ func (f *feed) tellLocked(n *news) {
 			p.inboxFrom = f.mark
 		}
 		p.inbox = append(p.inbox, n)
-		s.chargeInbox(1)
+		p.chargeInboxLocked(inboxBytes + unpaid)
+		unpaid = 0
 		p.hasNews.Store(true)
 	})
 }
 
-func (s *summary) chargeInbox(places int) {
-	s.bytes.Add(int64(places) * inboxBytes)
-	s.total.Add(int64(places) * inboxBytes)
+// chargeInboxLocked needs feed.mu.
+func (p *part) chargeInboxLocked(bytes int64) {
+	p.inboxBytes += bytes
+	p.summary.bytes.Add(bytes)
+	p.summary.total.Add(bytes)
 }
 
 // markLocked returns a point in the shard's events at which the part's members were exactly its live series. The caller holds
@@ -174,7 +182,7 @@ func (p *part) takeNews() (inbox []*news, floor int64) {
 	p.inbox = nil
 	p.inboxFrom = store.Mark{}
 	p.hasNews.Store(false)
-	p.summary.chargeInbox(-len(inbox))
+	p.chargeInboxLocked(-p.inboxBytes)
 	return inbox, f.floor
 }
 
@@ -189,7 +197,10 @@ func (p *part) absorbLocked(sc *scratch) {
 		p.admitLocked(born)
 		born = born[:0]
 	}
-	for _, n := range inbox {
+	for i, n := range inbox {
+		if i%absorbAtOnce == absorbAtOnce-1 && !p.mayGrowLocked() {
+			return
+		}
 		switch n.Kind {
 		case store.Birth, store.Return:
 			born = p.appendNewcomerLocked(born, n, sc)

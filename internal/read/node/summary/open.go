@@ -78,9 +78,12 @@ func (v *visit) evaluateLocked(stored bool) error {
 	running.Do(func() { err = v.take(work) })
 	running.Wait()
 	for _, h := range crew {
-		v.out.Merge(h.out)
-		v.sc.read += h.sc.read
 		err = cmp.Or(err, h.err)
+		if err == nil {
+			v.out.Merge(h.out)
+		}
+		h.uncharge()
+		v.sc.read += h.sc.read
 		h.sc.release()
 	}
 	return err
@@ -173,7 +176,7 @@ func (v *visit) take(work *openWork) (err error) {
 		} else {
 			err = f.foldRetirees(work.retirees[from:min(from+work.batch, len(work.retirees))], v.grid, work.stored)
 		}
-		err = cmp.Or(err, v.ctx.Err())
+		err = cmp.Or(err, v.charge(), v.ctx.Err())
 	}
 	f.flush()
 	return err

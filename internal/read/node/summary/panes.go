@@ -129,7 +129,7 @@ func (p *part) clearLocked(groups []int32, stretch span) error {
 		}
 		if pane := p.paneOf(sl.start); pane.Start < stretch.from || pane.End() > stretch.to {
 			table, _ := sink.table(sl.start)
-			if err := p.foldSlabLocked(table, sink.row, sl, places); err != nil {
+			if err := p.foldSlabLocked(table, sink.row, sl, places, func() error { return nil }); err != nil {
 				return err
 			}
 		}
@@ -146,8 +146,8 @@ func (p *part) clearLocked(groups []int32, stretch span) error {
 	return nil
 }
 
-// foldSlabLocked adds some of a slab's records to a table.
-func (p *part) foldSlabLocked(t *partial.Table, row func(group int32) int32, sl *slab, places []int32) error {
+// foldSlabLocked adds some of a slab's records to a table, and calls charge after each.
+func (p *part) foldSlabLocked(t *partial.Table, row func(group int32) int32, sl *slab, places []int32, charge func() error) error {
 	buf := slabBuffers.Get().(*slabBuffer)
 	defer buf.release()
 	r, err := p.summary.openSlab(sl, len(places), &buf.packed)
@@ -156,6 +156,7 @@ func (p *part) foldSlabLocked(t *partial.Table, row func(group int32) int32, sl 
 		if packed, err = r.read(int(places[k])); err == nil {
 			g := sl.records[places[k]].group
 			t.FoldPacked(int(row(g)), &r.Packing, p.groups[g].labels, packed)
+			err = charge()
 		}
 	}
 	return err

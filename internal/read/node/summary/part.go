@@ -32,6 +32,7 @@ type part struct {
 
 	// These are guarded by feed.mu.
 	inbox      []*news    // emptied only while mu is held too
+	inboxBytes int64      // charged for it
 	inboxFrom  store.Mark // the feed's, before the first of those
 	detachedAt store.Mark // the feed's, when it stopped giving news; or zero
 
@@ -47,7 +48,7 @@ type part struct {
 	calls    atomic.Int32 // reads in a row, up to lastCall
 	lastCall atomic.Int64
 	fillAt   atomic.Int64 // until then it may put its backfill off
-	retryAt  atomic.Int64 // until then it has no backfill or repair, since the bucket has failed one
+	retryAt  atomic.Int64 // until then it has no backfill or repair, since the bucket has failed one or memory was short
 	misses   misses
 
 	warming sync.Mutex // held for a backfill or a repair, and never waited for
@@ -155,9 +156,7 @@ func (p *part) accountLocked() {
 
 func (p *part) bytesLocked() int64 {
 	n := int(unsafe.Sizeof(*p)) + p.members.Bytes() + p.retired.bytes() + tight.Bytes(p.groups) + tight.Bytes(p.groupIndex) + tight.Bytes(p.panes) + tight.Bytes(p.slabs)
-	for _, pn := range p.panes {
-		n += pn.table.Bytes()
-	}
+	n += p.paneBytesLocked()
 	for _, sl := range p.slabs {
 		n += sl.bytes()
 	}

@@ -29,6 +29,7 @@ type pass struct {
 func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func() bool) {
 	all := span{forever, never}
 	for _, r := range runs {
+		r.addGroups()
 		all = span{min(all.from, r.from), max(all.to, r.to)}
 	}
 	p := runs[0].part

@@ -103,7 +103,8 @@ func (r *reader) readFeed(ctx context.Context, f *feed, sc *scratch, t *partial.
 	}
 	p.noteCall(r.now)
 	sc.of = r.summary
-	v := visit{reader: r, ctx: ctx, part: p, sc: sc, out: t, statement: a}
+	v := visit{reader: r, ctx: ctx, part: p, sc: sc, out: t, statement: a, bytesBefore: int64(t.Bytes())}
+	defer v.uncharge()
 	if err = v.run(); errors.Is(err, errSpillFile) {
 		r.keeper.check(p, err)
 	}

@@ -6,18 +6,20 @@ import (
 	"harborline.example/tidemark/internal/store/objects"
 )
 
-// checkRun is check for a backfill or a repair. An error from the bucket says nothing against the steps that the part has, so it
-// keeps those and tries again later. The caller holds p.warming.
+// checkRun is check for a backfill or a repair. An error from the bucket or a lack of memory says nothing against the steps
+// that the part has, so it keeps those and tries again later. The caller holds p.warming.
 func (k *Keeper) checkRun(p *part, err error) {
 	if errors.Is(err, objects.ErrBucket) {
 		k.cfg.Logger.Warn("a summary's older steps wait for the bucket", "summary", p.summary.id, "shard", p.feed.shard.id, "err", err)
+	}
+	if errors.Is(err, objects.ErrBucket) || errors.Is(err, errProcessFull) {
 		p.retryAt.Store(p.summary.clock.Load() + lazyEvery)
 		err = p.undoRun()
 	}
 	k.check(p, err)
 }
 
-func (p *part) awaitsBucket() bool {
+func (p *part) awaitsRetry() bool {
 	at := p.retryAt.Load()
 	return at != 0 && p.summary.clock.Load() < at
 }

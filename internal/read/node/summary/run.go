@@ -27,6 +27,7 @@ type run struct {
 	// rows has the row in table of each of the part's groups that has members, or -1. If closed, the table takes no other groups.
 	rows     []int32
 	table    *partial.Table
+	groups   []labels.Labels // of the first rows, until addGroups
 	closed   bool
 	series   int   // that it has taken
 	expected int64 // bytes of its table; only for a backfill
@@ -41,11 +42,11 @@ func (p *part) newRunLocked(stretch span, groups []int32) *run {
 	r.table = partial.New(s.leaf, s.steps(stretch.from, stretch.to))
 	r.rows = slices.Repeat([]int32{-1}, len(p.groups))
 	for _, g := range groups {
-		r.rows[g] = int32(r.table.Group(p.groups[g].labels))
+		r.take(g)
 	}
 	for g := 0; !r.closed && g < len(p.groups); g++ {
 		if p.groups[g].size > 0 {
-			r.rows[g] = int32(r.table.Group(p.groups[g].labels))
+			r.take(int32(g))
 		}
 	}
 	r.members = p.members.Snapshot(func(m *members.Member) lane.Mask {
@@ -65,9 +66,25 @@ func (p *part) newRunLocked(stretch span, groups []int32) *run {
 	return r
 }
 
+// take gives a group the next row. The caller holds the part's lock.
+func (r *run) take(group int32) {
+	if r.rows[group] < 0 {
+		r.rows[group] = int32(len(r.groups))
+		r.groups = append(r.groups, r.part.groups[group].labels)
+	}
+}
+
+// addGroups makes the rows. A backfill calls it only once it has its memory, since a million empty rows take 100 MB.
+func (r *run) addGroups() {
+	for _, lset := range r.groups {
+		r.table.Group(lset)
+	}
+	r.groups = nil
+}
+
 // bytes estimates the memory that the run takes until its panes are packed.
 func (r *run) bytes() int64 {
-	return r.expected + int64(len(r.members.List))*int64(unsafe.Sizeof(members.Member{}))
+	return r.expected + int64(len(r.rows))*rowBytes + int64(len(r.members.List))*int64(unsafe.Sizeof(members.Member{}))
 }
 
 func (r *run) wanted() bool { return r.err == nil && !r.part.summary.gone.Load() }

@@ -13,10 +13,15 @@ import (
 const (
 	leastRunBytes = 4 << 20
 	overrun       = 2
+	// rowBytes is what a group takes in the table of a run beside its steps, with the room that lists have to grow.
+	rowBytes = 256
 )
 
 // errRunTooLarge means that the part must start again, with what its summary has learned of the size of its cells.
 var errRunTooLarge = errors.New("a run of backfill takes too much memory")
+
+// errProcessFull means that the process lacks the memory for a run. The part keeps its coverage, and tries again later.
+var errProcessFull = errors.New("the node has no memory for a backfill at present")
 
 var errSeriesTooLarge = fmt.Errorf("%w, since the histograms of one series take too much memory", serve.ErrSummaryLost)
 
@@ -73,27 +78,36 @@ func (r *run) noteCells(factor int64) {
 	}
 }
 
-// checkSize gives r up if it is far larger than it may be, and could be shorter.
+// checkSize gives r up if it is far larger than it may be, and could be shorter. It puts off a large run when the process is full.
 func (r *run) checkSize() {
+	if r.err == nil && r.table.Bytes() > leastRunBytes && r.part.summary.total.pool.ProcessFree(true) < 0 {
+		r.err = errProcessFull
+	}
 	if r.err == nil && r.table.Grid().N > minRepairSteps && int64(r.table.Bytes()) > overrun*max(r.part.summary.runBytes, r.expected) {
 		r.noteCells(4) // It has not seen all its series.
 		r.err = errRunTooLarge
 	}
 }
 
-// reserve waits, without a core, until there is memory for some runs. Unless it returns nil, the caller must call release.
-func (k *Keeper) reserve(runs []*run, sc *scratch) (release func()) {
+// reserve waits, without a core, until other runs leave room for these. It does not wait for the process, since queries would
+// then have to make way for it. Unless it fails, the caller must call release.
+func (k *Keeper) reserve(runs []*run, sc *scratch) (release func(), _ error) {
 	var bytes int64
 	for _, r := range runs {
 		bytes += r.bytes()
 	}
-	bytes = min(bytes, 4*runBytesOf(k.cfg.Budget))
-	if !k.runs.TryAcquire(bytes) {
+	share := min(bytes, k.runs.Most)
+	if !k.runs.TryAcquire(share) {
 		sc.worker.End()
-		if k.runs.Acquire(sc.ctx, bytes) != nil {
-			return nil
+		if k.runs.Acquire(sc.ctx, share) != nil {
+			return nil, errFeedLost // The keeper is closing.
 		}
 		sc.pause()
 	}
-	return func() { k.runs.Release(bytes) }
+	k.runs.Add(bytes - share)
+	if bytes > leastRunBytes && k.runs.ProcessFree(false) < 0 {
+		k.runs.Release(bytes)
+		return nil, errProcessFull
+	}
+	return func() { k.runs.Release(bytes) }, nil
 }

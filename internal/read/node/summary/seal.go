@@ -16,10 +16,11 @@ const endAfterStale = 60_000
 // sealer moves a part's watermarks as far as the samples allow, and adds the steps that they pass to the panes.
 type sealer struct {
 	folder
-	waiting int // the series that only the newest step is not final for
-	arrears arrears
-	limit   time.Duration // after which it breaks off
-	owed    time.Duration // how long the rest would have taken then
+	waiting   int // the series that only the newest step is not final for
+	arrears   arrears
+	limit     time.Duration // after which it breaks off
+	owed      time.Duration // how long the rest would have taken then
+	paneBytes int           // when the part was last counted
 }
 
 // seal does the part's upkeep. m may be nil. keep says that other parts will want the same values from it.
@@ -88,6 +89,7 @@ func (p *part) newSealerLocked(sc *scratch, m *memo.Memo, keep bool) *sealer {
 	p.wakeForLocked(times)
 	p.sealed = sealed
 	sl := &sealer{folder: folder{part: p, sc: sc, sink: &paneSink{part: p}, leaf: s.leaf, memo: m, keep: keep}, limit: unlimited}
+	sl.paneBytes = p.paneBytesLocked()
 	for group := 0; group < len(p.resting.pools) && passed.N > 0; group++ {
 		sl.foldPool(int32(group), passed)
 	}
@@ -100,7 +102,7 @@ func (sl *sealer) sealAll() (err error) {
 	if sl.summary.window.Step == 0 {
 		return nil
 	}
-	goesOn := func() bool { return err == nil && sl.owed == 0 && sl.makeWay() }
+	goesOn := func() bool { return err == nil && sl.owed == 0 && sl.makeWay() && sl.mayGrow() }
 	began := sl.worked()
 	for at := 0; at < len(sl.members.List) && goesOn(); {
 		at, err = sl.sealMembers(at)
@@ -116,6 +118,16 @@ func (sl *sealer) sealAll() (err error) {
 		sl.failLocked()
 	}
 	return err
+}
+
+// mayGrow reports whether the panes still fit. See account.go.
+func (sl *sealer) mayGrow() bool {
+	bytes := sl.paneBytesLocked()
+	if bytes-sl.paneBytes < growthStep {
+		return true
+	}
+	sl.paneBytes = bytes
+	return sl.mayGrowLocked()
 }
 
 // worked reads the worker's clock, if there is a limit.

@@ -55,7 +55,7 @@ type summary struct {
 	batch     int           // how many strips upkeep takes at a time
 	clock     *atomic.Int64 // the time of the last tick; it never goes back
 	slow      *allowance
-	total     *atomic.Int64 // the bytes of all summaries
+	total     *account
 	spillFile *spillFile
 	interner  *interner
 

@@ -23,7 +23,7 @@ const (
 )
 
 // visitDue visits feeds shard by shard. It adds a worker for as long as work is left, up to half the cores.
-// It gives way to a new plan version, which may be the one that sheds the work, and the next tick goes on from there.
+// It gives way to a new plan version, which may be the one that sheds the work, and to evictions, and the next tick goes on from there.
 func (k *Keeper) visitDue(ctx context.Context, st *state) {
 	now := st.clock.Load()
 	k.share.earn(now)
@@ -39,7 +39,7 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 					parts = f.snapshot(parts[:0])
 					k.visit(f, parts, sc)
 				})
-				if k.cfg.Control.Plan() != st.plan {
+				if k.cfg.Control.Plan() != st.plan || k.mustEvict() {
 					return
 				}
 				between()
@@ -173,7 +173,7 @@ func (k *Keeper) check(p *part, err error) {
 		p.due.Store(p.summary.clock.Load())
 		return
 	}
-	if errors.Is(err, store.ErrClosed) || errors.Is(err, errFeedLost) {
+	if errors.Is(err, store.ErrClosed) || errors.Is(err, errFeedLost) || errors.Is(err, errOutgrown) {
 		return
 	}
 	k.cfg.Logger.Warn("a summary lost its coverage of a shard", "summary", p.summary.id, "shard", p.feed.shard.id, "err", err)

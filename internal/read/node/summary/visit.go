@@ -19,6 +19,9 @@ type visit struct {
 	statement *shardapi.Attest
 	series    int64
 	examined  int // label values, groups, members and retirees
+
+	bytesBefore, charged int64 // of out
+	chargeErr            error
 }
 
 // run reads under the shared lock if it can, which is unless the steps that it wants are dirty.
@@ -68,7 +71,9 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 	if err := v.foldSlabsLocked(); err != nil {
 		return true, err
 	}
-	v.foldPanesLocked()
+	if err := v.foldPanesLocked(); err != nil {
+		return true, err
+	}
 	return true, v.evaluateLocked(true)
 }
 
@@ -179,21 +184,24 @@ func (v *visit) foldSlabsLocked() error {
 			}
 		}
 		sc.picked = places
-		if err := p.foldSlabLocked(v.out, v.row, sl, places); err != nil {
+		if err := p.foldSlabLocked(v.out, v.row, sl, places, v.charge); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (v *visit) foldPanesLocked() {
+func (v *visit) foldPanesLocked() error {
 	p := v.part
 	panes := overlapping(v.summary, p.panes, v.grid.Start, v.grid.End())
 	if len(v.filter) == 0 {
 		for i := range panes {
 			v.out.Merge(panes[i].table)
+			if err := v.charge(); err != nil {
+				return err
+			}
 		}
-		return
+		return nil
 	}
 	for _, g := range v.sc.groups {
 		for i := range panes {
@@ -202,7 +210,11 @@ func (v *visit) foldPanesLocked() {
 				v.out.Fold(int(v.row(g)), t, from)
 			}
 		}
+		if err := v.charge(); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 func (v *visit) table(int64) (*partial.Table, int64) { return v.out, forever }

@@ -254,7 +254,7 @@ func (k *Keeper) warmerOf(p *part) *warmer {
 func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	if !p.usableLocked() || p.awaitsBucket() {
+	if !p.usableLocked() || p.awaitsRetry() {
 		return j, 0, false
 	}
 	j = job{urgency: backfillRecent, missed: p.missed(p.summary.clock.Load()), size: bits.Len(uint(p.series)) / 3, seq: p.seq, feed: p.feed, part: p}

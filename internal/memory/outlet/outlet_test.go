@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bubble"
-	"harborline.example/tidemark/internal/read/gateway/outlet"
+	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/memory/outlet"
 )
 
 func TestASlowButSteadyClientHoldsUpNobodyForLong(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		pool := outlet.NewPool(100)
+		pool := outlet.NewPool(nil, "answers", memory.Existing(100))
 		// send returns how long an answer waited for room, and a context that ends if its client is cut off.
 		send := func(answer string) (float64, context.Context) {
 			sending, cut := context.WithCancel(t.Context())

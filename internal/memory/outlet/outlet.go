@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"harborline.example/tidemark/internal/memory"
 )
 
 // stalledAfter is how long one part of an answer may take a client, while other answers wait for its room.
@@ -91,21 +91,26 @@ func (c *Client) cutIf(took time.Duration) time.Duration {
 // Those of slow clients step aside when another waits, into as much room again.
 type Pool struct {
 	size                   int64
-	capacity, spare, aside *semaphore.Weighted
+	capacity, spare, aside *memory.Pool
 
 	mu   sync.Mutex
 	held map[any]*hold
 }
 
 type hold struct {
-	from    *semaphore.Weighted
+	from    *memory.Pool
 	bytes   int64
 	clients map[*Client]bool
 }
 
-// NewPool returns a Pool of so many bytes. A larger answer takes all of it.
-func NewPool(size int64) *Pool {
-	return &Pool{size: size, capacity: semaphore.NewWeighted(size), spare: semaphore.NewWeighted(size / 4), aside: semaphore.NewWeighted(size), held: map[any]*hold{}}
+// NewPool returns a Pool within some limits. An answer that is larger than limits.Most takes all of it.
+func NewPool(budget *memory.Budget, name string, limits memory.Limits) *Pool {
+	return &Pool{
+		size: limits.Most, held: map[any]*hold{},
+		capacity: budget.Pool(name, limits),
+		spare:    budget.Pool(name, memory.Limits{Most: limits.Most / 4, Sure: limits.Sure / 4, Urgent: true}),
+		aside:    budget.Pool(name, memory.Existing(limits.Most)),
+	}
 }
 
 // TryHold counts an answer until c ends, or returns false if there is no room. One that several clients get counts once.

@@ -9,13 +9,14 @@ import (
 
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/read/gateway/outlet"
+	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/memory/outlet"
 )
 
 func TestKnownAClientThatStillReadsIsCutOffForOthers(t *testing.T) {
 	for _, eachPart := range []time.Duration{time.Second, 5 * time.Second} {
 		bubble.Test(t, func(t *testing.T) {
-			pool := outlet.NewPool(100)
+			pool := outlet.NewPool(nil, "answers", memory.Existing(100))
 			uncut, cut := context.WithCancel(t.Context())
 			defer cut()
 			for _, answer := range []string{"first", "second", "third"} {

@@ -1,0 +1,169 @@
+package memory
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// Limits describe a Pool.
+type Limits struct {
+	// Most bounds Acquire and TryAcquire.
+	Most int64
+	// Sure is what the pool gets however full the process is, so that one kind of work cannot stop another.
+	Sure int64
+	// Urgent pools hold small requests. They go on for a while after the others have stopped, and pass those that wait.
+	Urgent bool
+}
+
+// Existing is the Limits of a pool for memory that has been allocated already, such as an answer on its way to a client.
+// To make that wait for the process would free nothing.
+func Existing(most int64) Limits { return Limits{Most: most, Sure: most} }
+
+// A Pool counts the memory of one kind of work. It is safe for concurrent use.
+type Pool struct {
+	Limits
+	name    string
+	budget  *Budget
+	used    atomic.Int64
+	blocked bool // some request waits; guarded by budget.mu
+}
+
+type waiter struct {
+	pool    *Pool
+	bytes   int64
+	granted chan struct{}
+}
+
+// Pool adds a pool. The name labels its metrics.
+func (b *Budget) Pool(name string, limits Limits) *Pool {
+	b = b.orUnbounded()
+	p := &Pool{Limits: limits, name: name, budget: b}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.pools = append(b.pools, p)
+	return p
+}
+
+// Used returns the bytes that the pool holds.
+func (p *Pool) Used() int64 { return p.used.Load() }
+
+// Add counts bytes whether they fit or not, or gives them back if negative. It returns what the pool holds then.
+// Work that learns its size as it goes calls Add and then Overdraws.
+func (p *Pool) Add(bytes int64) int64 {
+	used := p.used.Add(bytes)
+	p.changed(bytes)
+	return used
+}
+
+// Set is Add for an owner that measures its total.
+func (p *Pool) Set(bytes int64) { p.changed(bytes - p.used.Swap(bytes)) }
+
+// Release gives back bytes.
+func (p *Pool) Release(bytes int64) { p.Add(-bytes) }
+
+func (p *Pool) changed(bytes int64) {
+	p.budget.work.Add(bytes)
+	if bytes > 0 {
+		p.budget.grew()
+	} else if bytes < 0 {
+		p.budget.wake()
+	}
+}
+
+// Overdraws reports whether the pool holds memory that the process lacks. The caller should then give up what it has.
+func (p *Pool) Overdraws(isUrgent bool) bool { return !p.processHas(0, isUrgent) }
+
+// ProcessFree returns the bytes that the process has left for work, whatever the pool's own limits.
+func (p *Pool) ProcessFree(isUrgent bool) int64 { return p.budget.free(isUrgent) }
+
+func (p *Pool) processHas(bytes int64, isUrgent bool) bool {
+	if p.used.Load()+bytes <= p.Sure || bytes <= p.budget.free(isUrgent) {
+		return true
+	}
+	p.budget.denials.Add(1)
+	p.budget.signalShort()
+	return false
+}
+
+// TryAcquire takes bytes if they fit in the pool and in the process, and no earlier request waits for the pool.
+func (p *Pool) TryAcquire(bytes int64) bool {
+	p.budget.mu.Lock()
+	defer p.budget.mu.Unlock()
+	return p.tryLocked(bytes)
+}
+
+func (p *Pool) tryLocked(bytes int64) bool {
+	if p.blocked || p.used.Load()+bytes > p.Most || !p.processHas(bytes, p.Urgent) {
+		return false
+	}
+	p.Add(max(bytes, 0))
+	return true
+}
+
+// Acquire waits until TryAcquire would succeed, or fails with ctx. Requests are served in order, so small ones cannot starve a large one.
+func (p *Pool) Acquire(ctx context.Context, bytes int64) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	b := p.budget
+	b.mu.Lock()
+	if p.tryLocked(bytes) {
+		b.mu.Unlock()
+		return nil
+	}
+	w := &waiter{pool: p, bytes: bytes, granted: make(chan struct{})}
+	place := b.queue.PushBack(w)
+	b.waiting.Add(1)
+	b.wakeLocked() // A release just before the last line has seen nobody waiting.
+	b.mu.Unlock()
+
+	select {
+	case <-w.granted:
+		return nil
+	case <-ctx.Done():
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	select {
+	case <-w.granted:
+		return nil
+	default:
+	}
+	b.queue.Remove(place)
+	b.waiting.Add(-1)
+	b.wakeLocked()
+	return ctx.Err()
+}
+
+func (b *Budget) wake() {
+	if b.waiting.Load() == 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.wakeLocked()
+}
+
+// wakeLocked grants what fits, the oldest first. Room for a request that waits only for the process is kept from later ones.
+func (b *Budget) wakeLocked() {
+	for _, p := range b.pools {
+		p.blocked = false
+	}
+	b.wanted.Store(0)
+	for next := b.queue.Front(); next != nil; {
+		place := next
+		next = place.Next()
+		w := place.Value.(*waiter)
+		p := w.pool
+		if p.tryLocked(w.bytes) {
+			b.queue.Remove(place)
+			b.waiting.Add(-1)
+			close(w.granted)
+			continue
+		}
+		if !p.blocked && p.used.Load()+w.bytes <= p.Most {
+			b.wanted.Add(w.bytes)
+		}
+		p.blocked = true
+	}
+}
