@@ -104,7 +104,7 @@ func (f *Frame) DecodeKeyed(data []byte) (*Keys, error) {
 	entries := make([]Entry, 0, in.CountOf(frameEntry))
 	var keys *Keys
 	for field := range in.Fields() {
-		if keys == nil && (field == frameChecks || field == frameLesson || field == frameTime) {
+		if keys == nil && slices.Contains([]wire.Field{frameChecks, frameLesson, frameTime, frameLookup}, field) {
 			keys = new(Keys)
 		}
 		switch field {
@@ -114,6 +114,8 @@ func (f *Frame) DecodeKeyed(data []byte) (*Keys, error) {
 			keys.Checks = readList(in, (*wire.Reader).Uvarint)
 		case frameTime:
 			keys.Time = in.Varint()
+		case frameLookup:
+			keys.Lookup = readLookup(in)
 		case frameLesson:
 			wire.Extend(&keys.Lessons).read(in)
 		default:

@@ -29,6 +29,7 @@ type Keys struct {
 	Time    int64
 	Checks  []uint64 // by group
 	Lessons []Lesson
+	Lookup  *Lookup // or nil
 }
 
 // A Lesson lets a shard's primary resolve some series by key. A gateway sends it only once the news has told of them.
@@ -52,6 +53,9 @@ func (k *Keys) Append(dst []byte) []byte {
 	dst = frameTime.AppendInt(dst, k.Time)
 	for i := range k.Lessons {
 		dst = frameLesson.Append(dst, k.Lessons[i].append)
+	}
+	if k.Lookup != nil {
+		dst = frameLookup.Append(dst, k.Lookup.append)
 	}
 	return dst
 }

@@ -88,6 +88,10 @@ func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 		answer(nil, fault.Refused("%w", err))
 		return
 	}
+	if len(c.frame) == 0 && c.keys != nil && c.keys.Lookup != nil {
+		answer(h.answerLookup(c.keys), nil)
+		return
+	}
 	if len(c.frame) == 0 {
 		answer(batch.Reply{}.Append(nil), nil)
 		return

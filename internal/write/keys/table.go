@@ -50,6 +50,13 @@ func (t *Table) findLocked(short uint32) []cell {
 	return t.cells[first:end]
 }
 
+// Has reports whether some series has a whole key.
+func (t *Table) Has(key batch.SeriesKey) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.ContainsFunc(t.findLocked(key.Short), func(c cell) bool { return c.tail() == key.Tail })
+}
+
 // lineLocked returns the address at which a search begins.
 func (t *Table) lineLocked(short uint32) uintptr {
 	return uintptr(unsafe.Pointer(unsafe.SliceData(t.cells))) + uintptr(t.home(short))*unsafe.Sizeof(cell{})

@@ -42,7 +42,8 @@ type Keyer struct {
 	req        *Request
 	hasher     *clusterHasher // nil unless the request is keyed
 	tenant     tenant.ID
-	prefix     string     // of the tenant's stored names
+	prefix     string // of the tenant's stored names
+	tenantHash uint64
 	noted      keys.Names // those that have a role
 	labelBytes int64      // of all series so far
 
@@ -107,6 +108,7 @@ func (r *Request) Keyer() *Keyer {
 	k.req, k.hasher, k.tenant = r, hasher, id
 	k.changed = 1<<roles - 1
 	k.prefix, _ = id.StoredName("")
+	k.tenantHash = placement.HashOf(k.prefix)
 	placing := []string{model.MetricNameLabel, model.JobLabel, model.InstanceLabel, placement.PodLabel, batch.StreamLabel, batch.OperatorShardLabel}
 	for _, names := range [...][]string{placing, batch.ReplicaLabels[:], r.replicaLabels} {
 		for _, name := range names {
@@ -196,7 +198,15 @@ func (k *Keyer) EndWith(others Key, labelBytes int) {
 		s.key = others.Plus(k.sum).Plus(k.storedNameKey).Plus(k.streamKey)
 		s.place = place{byKey, k.shard}
 		s.spared = k.isSpared
+		s.source = k.sourceHash()
 	}
+}
+
+// sourceHash is never 0.
+func (k *Keyer) sourceHash() uint32 {
+	pod := &k.source.Pod
+	sum := pod.Name + 3*pod.Job + 5*pod.Instance + k.streamKey.A + k.tenantHash
+	return max(uint32(sum>>32), 1)
 }
 
 // first returns the first label that has a role, or an empty one.

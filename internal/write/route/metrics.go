@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	floats, histograms, exemplars prometheus.Counter
 	defines, frames, frameBytes   prometheus.Counter
-	resends, hurried              prometheus.Counter
+	resends, hurried, repeated    prometheus.Counter
 	rejected, droppedExemplars    *prometheus.CounterVec
 	held                          prometheus.Gauge
 	roundTime                     prometheus.Histogram
@@ -31,6 +31,7 @@ func newMetrics(reg prometheus.Registerer, series *table) metrics {
 		frameBytes: f.NewCounter(opts("frame_bytes_total", "Bytes in the frames sent to nodes.")),
 		resends:    f.NewCounter(opts("resent_entries_total", "Shard entries sent again after a fault or a change of primary.")),
 		hurried:    f.NewCounter(opts("hurried_requests_total", "Requests that got a shorter tick, since their senders were behind.")),
+		repeated:   f.NewCounter(opts("repeated_requests_total", "Requests that took a further round, since a shard did not know one of their series.")),
 		rejected:   f.NewCounterVec(opts("rejected_samples_total", "Samples that can never be stored."), []string{"reason"}),
 		held:       f.NewGauge(prometheus.GaugeOpts(opts("held_bytes", "Memory reserved by write requests in progress."))),
 		roundTime: f.NewHistogram(prometheus.HistogramOpts{

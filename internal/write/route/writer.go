@@ -128,6 +128,7 @@ type Writer struct {
 
 	clusterHasher atomic.Pointer[clusterHasher]
 	lessons       lessons
+	sources       atomic.Pointer[sourceSet]
 
 	series    table
 	described table // the metadata that the shards have

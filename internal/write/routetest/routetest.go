@@ -63,7 +63,7 @@ type Sample struct {
 }
 
 // Counts is what the nodes have received.
-type Counts struct{ Frames, Bytes, Defines int }
+type Counts struct{ Frames, Entries, Bytes, Defines, Lookups int }
 
 // New returns a cluster whose shards are dealt out to the given number of nodes.
 func New(nodes int) *Cluster { return NewWithLayout(nodes, placement.Default()) }
@@ -208,7 +208,12 @@ func (c *Cluster) call(ctx context.Context, before func(context.Context, string)
 	if err != nil {
 		return nil, err
 	}
+	if sentKeys != nil && sentKeys.Lookup != nil {
+		c.counts.Lookups++
+		return batch.AppendLookupAnswer(nil, !c.tableLocked(sentKeys.Lookup.Shard).Has(sentKeys.Lookup.Key)), nil
+	}
 	c.counts.Frames++
+	c.counts.Entries += len(frame)
 	c.counts.Bytes += len(req)
 	reply := make(batch.Reply, len(frame))
 	for i, e := range frame {
@@ -258,25 +263,26 @@ func (c *Cluster) call(ctx context.Context, before func(context.Context, string)
 	return reply.Append(nil), nil
 }
 
+func (c *Cluster) tableLocked(id cluster.ShardID) *keys.Table {
+	if c.tables[id] == nil {
+		c.tables[id] = new(keys.Table)
+	}
+	return c.tables[id]
+}
+
 // resolveLocked gives the entries of a keyed frame their refs, and returns what it has cut from each.
 func (c *Cluster) resolveLocked(frame batch.Frame, sent *batch.Keys) ([]*batch.Cut, error) {
 	cuts := make([]*batch.Cut, len(frame))
 	if sent == nil {
 		return cuts, nil
 	}
-	tableOf := func(id cluster.ShardID) *keys.Table {
-		if c.tables[id] == nil {
-			c.tables[id] = new(keys.Table)
-		}
-		return c.tables[id]
-	}
 	for _, lesson := range sent.Lessons {
-		tableOf(lesson.Shard).Learn(lesson.Series)
+		c.tableLocked(lesson.Shard).Learn(lesson.Series)
 		if lesson.Recall == c.recalls[lesson.Shard] {
 			delete(c.recalls, lesson.Shard)
 		}
 	}
-	entries, err := new(keys.Resolver).Resolve(frame, sent, func(i int) *keys.Table { return tableOf(frame[i].Shard) })
+	entries, err := new(keys.Resolver).Resolve(frame, sent, func(i int) *keys.Table { return c.tableLocked(frame[i].Shard) })
 	for i, e := range entries {
 		frame[i].Data, cuts[i] = e.Data, e.Cut
 		if e.Data == nil {
