@@ -159,6 +159,9 @@ func (sh *Shard) recall(ds *definitions) map[segment.Key]*pastLife {
 			continue
 		}
 		d := &ds.list[i]
+		if !sh.replicas.HasNames() && !sh.mayBeListed(key) {
+			continue
+		}
 		isStream := sh.replicas.HasNames() && d.replica != ""
 		span := sh.filedSpan(key)
 		if sh.replicas.HasNames() && !isStream {
@@ -207,6 +210,21 @@ func (sh *Shard) identify(found map[segment.Key]*pastLife, filedSince map[string
 			}
 		}
 	}
+}
+
+// mayBeListed reports whether a catalog may have a series. One that has samples in files, and is neither live nor in limbo, is in
+// a catalog, or no query would find it. That is not so for a replica's stream.
+func (sh *Shard) mayBeListed(key segment.Key) bool {
+	for _, f := range sh.files {
+		may, err := f.MayList(key)
+		if err != nil {
+			sh.err = err
+		}
+		if may {
+			return true
+		}
+	}
+	return false
 }
 
 // filedSpan returns the times of a retired series' samples. Its MaxT is noSamples if no file knows the series.

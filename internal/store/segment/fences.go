@@ -38,7 +38,7 @@ func (w *Writer) addFences() (at int64) {
 	stride := 1
 	for _, size := range fenceLevels(entries) {
 		if at == 0 {
-			w.buf = append(w.buf, make([]byte, -w.size()&(cacheLine-1))...)
+			w.alignToCacheLine()
 			at = w.size()
 		}
 		stride *= fanOut

@@ -216,7 +216,7 @@ func (w *Writer) addLabelIndex(rows []Entry) (section []byte) {
 	}
 	section = w.appendOffset(nil, w.size())
 	section = binary.LittleEndian.AppendUint32(section, uint32(len(entries)/entrySize))
-	w.buf = appendTable(w.buf, entries)
+	w.addTable(entries)
 	for _, label := range []string{LabelNames, NameLabel} {
 		digest := digestOf(byHash(all[label]))
 		section = append(section, digest[:]...)

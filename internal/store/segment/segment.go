@@ -48,6 +48,7 @@ type Segment struct {
 	records, pages table
 	catalogBytes   int64 // about
 	labels         labelIndex
+	retiredFilters [2]filter
 	totals         totalsSection
 	remote         *remote  // nil unless it is a stub
 	sourcePages    sync.Map // by metric: what pagesBySource has returned
@@ -154,6 +155,10 @@ func (s *Segment) readSections(sections []byte) error {
 		case fencesField:
 			if !s.records.openFences(s.data, r.Uvarint()) {
 				return block.ErrCorrupt
+			}
+		case retiredFiltersField:
+			if err := s.openRetiredFilters(r.Rest()); err != nil {
+				return err
 			}
 		case labelIndexField:
 			if err := s.openLabelIndex(r.Rest()); err != nil {

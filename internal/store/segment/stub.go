@@ -60,13 +60,14 @@ func (w *stubWriter) finish(object, parts []byte, totals totalsSection, retired 
 	for _, entries := range [][]byte{parts, w.holdings} {
 		section = w.appendOffset(section, w.size())
 		section = binary.LittleEndian.AppendUint32(section, uint32(len(entries)/entrySize))
-		w.buf = appendTable(w.buf, entries)
+		w.addTable(entries)
 	}
-	filter := newFilter(&table{entries: w.records})
-	w.buf = append(w.buf, make([]byte, -w.size()&(cacheLine-1))...)
+	records := table{entries: w.records}
+	filter := newFilter(records.len(), records.key)
+	w.alignToCacheLine()
 	section = w.appendOffset(section, w.size())
 	section = binary.LittleEndian.AppendUint32(section, uint32(len(filter)))
-	w.buf = append(w.buf, filter...)
+	w.write(filter)
 	w.sections = remoteField.AppendBytes(nil, append(section, object...))
 	if len(w.digests) > 0 {
 		w.sections = digestsField.AppendBytes(w.sections, w.digests)

@@ -1,9 +1,9 @@
 package segment
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -71,13 +71,12 @@ type table struct {
 	fences             [][]byte // by level, from the top
 }
 
-// appendTable appends the entries, then a checksum for each group of them.
-func appendTable(dst, entries []byte) []byte {
-	dst = append(dst, entries...)
-	for rest := bytes.NewBuffer(entries); rest.Len() > 0; {
-		dst = binary.LittleEndian.AppendUint32(dst, wire.Checksum(rest.Next(groupSize)))
+// addTable writes the entries, then a checksum for each group of them.
+func (w *Writer) addTable(entries []byte) {
+	w.write(entries)
+	for group := range slices.Chunk(entries, groupSize) {
+		w.buf = binary.LittleEndian.AppendUint32(w.buf, wire.Checksum(group))
 	}
-	return dst
 }
 
 func readTable(in *block.Input, n uint32) table {

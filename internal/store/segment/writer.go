@@ -136,6 +136,19 @@ func (w *Writer) appendOffset(dst []byte, at int64) []byte {
 	return binary.LittleEndian.AppendUint32(dst, uint32(at))
 }
 
+func (w *Writer) alignToCacheLine() { w.buf = append(w.buf, make([]byte, -w.size()&(cacheLine-1))...) }
+
+// write takes any number of bytes. Linux keeps a file in pieces as large as its writes were, up to 2 MiB, and one look-up then
+// holds a whole piece in memory.
+func (w *Writer) write(p []byte) {
+	for piece := range slices.Chunk(p, flushSize/4) {
+		w.buf = append(w.buf, piece...)
+		if len(w.buf) >= flushSize {
+			w.flush()
+		}
+	}
+}
+
 func (w *Writer) flush() {
 	if w.err == nil {
 		_, w.err = w.out.Write(w.buf)
@@ -152,6 +165,11 @@ func (w *Writer) Finish(retired []Entry) error {
 	w.addTotals(w.totals.section())
 	w.addCatalog(retired)
 	labelIndex := w.addLabelIndex(retired)
+	keys := make([]Key, len(retired))
+	for i := range retired {
+		keys[i] = retired[i].Key
+	}
+	filters := w.addRetiredFilters(keys)
 	fences := w.addFences()
 	var footer []byte
 	for _, field := range []int64{w.span.MinT, w.span.MaxT, w.retired.MinT, w.retired.MaxT, w.samples} {
@@ -159,7 +177,7 @@ func (w *Writer) Finish(retired []Entry) error {
 	}
 	footer = w.appendOffset(footer, w.size())
 	for _, entries := range [][]byte{w.records, w.pages} {
-		w.buf = appendTable(w.buf, entries)
+		w.addTable(entries)
 		footer = binary.LittleEndian.AppendUint32(footer, uint32(len(entries)/entrySize))
 	}
 	sections := w.sections
@@ -167,6 +185,7 @@ func (w *Writer) Finish(retired []Entry) error {
 		sections = denseField.AppendUint(sections, 1)
 	}
 	sections = labelIndexField.AppendBytes(sections, labelIndex)
+	sections = retiredFiltersField.AppendBytes(sections, filters)
 	sections = fencesField.AppendUint(sections, uint64(fences))
 	w.buf = append(w.buf, sections...)
 	sum := wire.Checksum(append([]byte(magic), version)) ^ wire.Checksum(sections) ^ wire.Checksum(footer)
