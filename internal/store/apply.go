@@ -60,6 +60,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	if last := sh.history.Last; pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
 	}
+	sh.keepSlotsOf(b)
 	sh.news.add(sh.history.Last.Index, pos, b.News)
 	sh.history.Add(pos)
 	sh.arrivals.now = time.Now().UnixMilli()

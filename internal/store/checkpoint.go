@@ -3,14 +3,13 @@ package store
 import (
 	"errors"
 	"io"
-	"maps"
-	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
+	"harborline.example/tidemark/internal/yield"
 )
 
 // Checkpoint is a shard's state at Position, with its samples on disk.
@@ -26,33 +25,12 @@ type capture struct {
 	frozen    *head.Frozen
 	written   []written
 	extras    map[segment.Key]*head.Extra
+	limbo     limboLog
 	retirees  []*retiree
 	unflushed int64
-	lists     *captureLists
 	demand    tailDemand
-}
-
-// captureLists is the memory of a capture's lists of series, which the next can use again.
-type captureLists struct {
-	records liveSet
-	written []written
-}
-
-// reserve makes room for the records of a live set of some size, and touches that: getting new memory takes longer than filling it.
-func (lists *captureLists) reserve(slots, series, cohorts int) {
-	l := &lists.records
-	l.places = touched(l.places, slots)
-	l.series = touched(l.series, series)
-	l.identities = touched(l.identities, series)
-	l.cohorts = touched(l.cohorts, cohorts)
-}
-
-func touched[T any](list []T, n int) []T {
-	if len(list) < n+n/64 {
-		list = make([]T, n+n/16)
-		clear(list)
-	}
-	return list
+	earlier   earlierLabels
+	saved     *seriesWriter
 }
 
 // written is a series that may have samples in a capture.
@@ -61,8 +39,8 @@ type written struct {
 	place head.Place // or zero
 }
 
-// Checkpoint captures the shard's state and writes the samples that are in no file yet. Apply waits only for the
-// capture, which copies 60 bytes a series. After a failed write the samples stay in memory, packed, for the next try.
+// Checkpoint captures the shard's state and writes the samples that are in no file yet. Entries may be applied
+// meanwhile. After a failed write the samples stay in memory, packed, for the next try.
 func (sh *Shard) Checkpoint() (*Checkpoint, error) {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
@@ -81,7 +59,11 @@ func (sh *Shard) flush() (published, error) {
 	if err != nil {
 		return published{}, err
 	}
-	defer sh.store.captureLists.Put(c.lists)
+	return sh.save(c)
+}
+
+// save writes a capture's samples, and returns its state.
+func (sh *Shard) save(c *capture) (published, error) {
 	if !c.empty() {
 		f, err := sh.fileOf(c)
 		if err != nil {
@@ -93,7 +75,10 @@ func (sh *Shard) flush() (published, error) {
 	if err := sh.writeFiles(); err != nil {
 		return published{}, err
 	}
-	return newPublished(&c.state, sh.store.compress(c.snapshot)), nil
+	packed, labels := sh.store.compress(c.snapshot, c.saved, c.earlier)
+	p := newPublished(&c.state, packed)
+	p.labels = labels
+	return p, nil
 }
 
 // fileOf packs a capture straight to disk. If that fails, or an older file is not there yet, it packs into memory, and
@@ -111,52 +96,76 @@ func (sh *Shard) fileOf(c *capture) (*shardfile.File, error) {
 	return &shardfile.File{Segment: seg, Index: c.history.Last.Index}, err
 }
 
-// compress encodes a state into memory of just its size.
-func (s *Store) compress(st *snapshot) []byte {
-	x := s.buffers.Get().(*[2][]byte)
-	defer s.buffers.Put(x)
-	x[0] = st.append(x[0][:0])
-	x[1] = s.encoder.EncodeAll(x[0], x[1][:0])
-	return slices.Clone(x[1])
+func (sh *Shard) capture() (*capture, error) {
+	c, err := sh.freeze(sh.roomForSeries())
+	if err == nil {
+		var clock yield.Clock
+		sh.copySeries(c, clock.Tick)
+	}
+	return c, err
 }
 
-func (sh *Shard) capture() (*capture, error) {
+// roomForSeries returns nil unless the first write after a capture would have to set all series aside.
+func (sh *Shard) roomForSeries() *liveSet {
 	var slots, series, cohorts int
-	sh.reading(func() { slots, series, cohorts = len(sh.live.places), len(sh.live.series), len(sh.live.cohorts) })
-	lists := sh.store.captureLists.Get().(*captureLists)
-	lists.reserve(slots, series, cohorts)
-	c, err := sh.freeze(lists)
-	if err != nil {
-		return nil, err
+	sh.reading(func() {
+		if sh.writesReachFar() {
+			slots, series, cohorts = len(sh.live.places), len(sh.live.series), len(sh.live.cohorts)
+		}
+	})
+	if slots == 0 {
+		return nil
 	}
-	l := &c.live
-	c.written = slices.Grow(c.written, len(l.series)+len(c.retirees))
-	for i := range l.series {
-		c.written = append(c.written, written{l.keyOf(&l.identities[i]), l.series[i].buffer.Place()})
+	return touchedRoom(slots, series, cohorts)
+}
+
+// copySeries completes a capture. It calls pause, with no lock, before each few thousand slots.
+func (sh *Shard) copySeries(c *capture, pause func()) {
+	c.retirees = c.limbo.staying()
+	c.earlier = sh.earlierLabels(c.snapshot)
+	c.saved = newSeriesWriter(c.snapshot, c.earlier.Saved)
+	c.written = slices.Grow(c.written, c.seriesCount+len(c.retirees))
+	capacity := make([]copiedSeries, min(slotsAtOnce, c.series.end+pageSlots))
+	for c.series.next < c.series.end {
+		pause()
+		var some []copiedSeries
+		sh.reading(func() { some = c.series.take(capacity) })
+		for i := range some {
+			s := &some[i]
+			c.saved.add(s)
+			if s.gen != 0 {
+				c.written = append(c.written, written{s.key, s.buffer.Place()})
+				c.demand.add(&s.life)
+			}
+		}
 	}
 	for _, r := range c.retirees {
 		c.written = append(c.written, written{r.key, r.buffer.Place()})
 	}
-	lists.written = c.written
-	return c, nil
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.live.copying = nil
+	c.series = nil
 }
 
-// freeze is the part of a capture that keeps writes out.
-func (sh *Shard) freeze(lists *captureLists) (*capture, error) {
+// freeze is the part of a capture that keeps writes out. With room, it copies the series there.
+func (sh *Shard) freeze(room *liveSet) (*capture, error) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if sh.err != nil {
 		return nil, sh.err
 	}
-	c := &capture{frozen: sh.arena.Freeze(), lists: lists, written: lists.written[:0], extras: sh.extras, unflushed: sh.unflushed}
-	for _, peers := range sh.limbo {
-		c.retirees = slices.AppendSeq(c.retirees, maps.Values(peers))
-	}
+	c := &capture{frozen: sh.arena.Freeze(), extras: sh.extras, limbo: sh.limboLog, unflushed: sh.unflushed}
+	sh.limboLog = limboLog{}
 	sh.generation++
 	for _, key := range sh.sourceKeys {
 		c.written = append(c.written, written{key: key})
 	}
-	c.snapshot = sh.snapshot(&lists.records)
+	c.snapshot = sh.snapshot()
+	sh.live.copying = c.series
+	if room != nil {
+		sh.live.keepAllSlotsIn(room)
+	}
 	c.demand = sh.takeTailDemand()
 	if c.empty() {
 		sh.arena.Thaw()
@@ -168,7 +177,7 @@ func (sh *Shard) freeze(lists *captureLists) (*capture, error) {
 	return c, nil
 }
 
-func (c *capture) empty() bool { return c.unflushed == 0 && len(c.retirees) == 0 }
+func (c *capture) empty() bool { return c.unflushed == 0 && len(c.limbo.came) == len(c.limbo.left) }
 
 // release swaps what c captured for the file that now holds it.
 func (sh *Shard) release(c *capture, f *shardfile.File) {
@@ -189,22 +198,7 @@ func (sh *Shard) release(c *capture, f *shardfile.File) {
 			sh.reviewExtra(slot)
 		}
 	}
-	for _, r := range c.retirees {
-		// One that came back and retired again meanwhile is another retiree, with samples that f lacks.
-		if peers := sh.limbo[r.key.Metric()]; peers[r.key] == r {
-			delete(peers, r.key)
-		}
-	}
-	sh.limboIndexes.drop()
-	sh.limboEarliest = math.MaxInt64
-	for metric, peers := range sh.limbo {
-		if len(peers) == 0 {
-			delete(sh.limbo, metric)
-		}
-		for _, r := range peers {
-			sh.limboEarliest = min(sh.limboEarliest, r.oldest)
-		}
-	}
+	sh.flushLimbo()
 }
 
 // writeFiles moves the segments that are in memory to disk. The caller holds disk.

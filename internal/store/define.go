@@ -91,6 +91,7 @@ func (sh *Shard) admit(key segment.Key, d *definition, past *pastLife, seriesSlo
 		}
 		sh.touch(slot)
 	}
+	sh.live.keepSlot(slot)
 	s := sh.live.at(slot)
 	s.setIdle(0)
 	return batch.MakeRef(slot, s.gen)
@@ -138,6 +139,7 @@ func (st *state) add(s *life, d *definition, seriesSlot uint32, first int64) (sl
 	}
 	s.labels = labels
 	slot = st.live.freeSlot()
+	st.live.keepSlot(slot)
 	st.live.fill(slot, s, st.live.enlist(s, st.cohortIn(p, s), first), d)
 	st.live.index(slot, s.key)
 	st.settle(slot, p)

@@ -295,8 +295,10 @@ func (sh *Shard) LastDeletion() uint64 {
 func (sh *Shard) LastRemoval() uint64 {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	return max(sh.deletions.Last(), sh.moves.DroppedAt)
+	return sh.lastRemoval()
 }
+
+func (st *state) lastRemoval() uint64 { return max(st.deletions.Last(), st.moves.DroppedAt) }
 
 // Fence is what an entry's stamp must name for it to take effect.
 func (sh *Shard) Fence() uint64 {

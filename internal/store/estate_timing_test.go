@@ -2,11 +2,16 @@ package store_test
 
 import (
 	"flag"
+	"runtime"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
 	"harborline.example/tidemark/internal/bench/estate"
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/store"
 )
 
 var (
@@ -62,4 +67,52 @@ func TestWhatADayOfChurnCosts(t *testing.T) {
 				n.applying.Round(time.Millisecond), upkeep.Round(time.Millisecond), threadTime(t, n.lookUp).Round(time.Microsecond))
 		}
 	})
+}
+
+// TestWhatFilesCost is a benchmark too. It logs the CPU time of 80 minutes' checkpoints and merges, and that of opening the last.
+func TestWhatFilesCost(t *testing.T) {
+	if *estateScale == 0 {
+		t.Skip("needs -estate-scale, such as 0.004 with -estate-shards 4")
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const periods = 8
+		n := newEstateNode(t, estate.Config{Seed: *estateSeed, Scale: *estateScale}, *estateShards)
+		var checkpoints []int
+		var merging time.Duration
+		for range periods {
+			for range 2 {
+				n.scrape(store.MaxSweepEvery)
+				n.sweep()
+			}
+			var took time.Duration
+			runtime.GC() // The harness has left much garbage.
+			for _, sh := range n.shards {
+				var cp *store.Checkpoint
+				took += threadTime(t, func() { cp = must(t, sh.Checkpoint) })
+				merging += processTime(t, func() {
+					took += threadTime(t, func() { require.NoError(t, cp.Publish()) })
+					require.NoError(t, sh.Compact()) // or it waits for the store's own
+				})
+			}
+			checkpoints = append(checkpoints, int(took)/n.Series)
+		}
+		u := n.store.Stats()
+		t.Logf("ns a series: checkpoints %v, merges with publishing %d a period, opening %d; %d bytes a series in %d files, %.2f a sample",
+			checkpoints, int(merging)/n.Series/periods, int(threadTime(t, n.reopen))/n.Series, u.Bytes/u.Series, u.Files, float64(u.Bytes)/float64(u.Samples))
+	})
+}
+
+func must[T any](t *testing.T, f func() (T, error)) T {
+	result, err := f()
+	require.NoError(t, err)
+	return result
+}
+
+// processTime includes the collector's.
+func processTime(t *testing.T, work func()) time.Duration {
+	var before, after unix.Timespec
+	require.NoError(t, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &before))
+	work()
+	require.NoError(t, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &after))
+	return time.Duration(after.Nano() - before.Nano())
 }

@@ -36,6 +36,7 @@ type published struct {
 	state    []byte
 	size     int
 	checksum uint32
+	labels   savedLabels
 }
 
 // newPublished takes a state, and its compressed bytes.
@@ -144,18 +145,6 @@ func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 	sh.state, err = sh.store.unpackState(packed)
 	sh.published = newPublished(&sh.state, packed)
 	return err
-}
-
-// unpackState undoes compress. No bytes stand for the empty log.
-func (s *Store) unpackState(packed []byte) (state, error) {
-	if len(packed) == 0 {
-		return s.emptyState(), nil
-	}
-	data, err := s.decoder.DecodeAll(packed, nil)
-	if err != nil {
-		return state{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return decodeState(data, s.dictionaries.Current())
 }
 
 // removeStrays deletes what a crash or an unpublished checkpoint left in the directory.

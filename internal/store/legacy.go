@@ -111,7 +111,7 @@ func decodeUntaggedState(data []byte, d *labelpool.Dictionary) (st state, err er
 	if pooled {
 		form = wholeSets
 	}
-	st.loaded = st.live.read(r, form)
+	st.loaded = st.live.read(r, form, knownSeries{})
 	st.deletions = shardfile.ReadDeletions(r)
 	st.readLegacy(r)
 	return st, r.Done()

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -41,11 +42,56 @@ func (xs *limboIndexes) add(r *retiree) {
 	}
 }
 
+// limboLog lists who has come to limbo and left it since the last capture, so that a checkpoint need not go through the maps
+// while writes wait.
+type limboLog struct{ came, left []*retiree }
+
+// staying returns those who came and have not left. It spends the log.
+func (g limboLog) staying() []*retiree {
+	if len(g.left) == 0 {
+		return g.came
+	}
+	hasLeft := map[*retiree]bool{}
+	for _, r := range g.left {
+		hasLeft[r] = true
+	}
+	return slices.DeleteFunc(g.came, func(r *retiree) bool { return hasLeft[r] })
+}
+
+func (sh *Shard) enterLimbo(r *retiree) {
+	metric := r.key.Metric()
+	if len(sh.limbo) == 0 || r.oldest < sh.limboEarliest {
+		sh.limboEarliest = r.oldest
+	}
+	if sh.limbo == nil {
+		sh.limbo = map[uint32]map[segment.Key]*retiree{}
+	}
+	if sh.limbo[metric] == nil {
+		sh.limbo[metric] = map[segment.Key]*retiree{}
+	}
+	sh.limbo[metric][r.key] = r
+	sh.limboLog.came = append(sh.limboLog.came, r)
+	sh.limboIndexes.add(r)
+}
+
 // leaveLimbo is for a series that comes back to life, or is new.
 func (sh *Shard) leaveLimbo(key segment.Key) {
 	if peers := sh.limbo[key.Metric()]; peers[key] != nil {
+		sh.limboLog.left = append(sh.limboLog.left, peers[key])
 		delete(peers, key)
 		sh.limboIndexes.returns = true
+	}
+}
+
+// flushLimbo leaves only the series that have retired since the last capture.
+func (sh *Shard) flushLimbo() {
+	later := sh.limboLog.staying()
+	sh.limbo = nil
+	sh.limboLog = limboLog{}
+	sh.limboEarliest = math.MaxInt64
+	sh.limboIndexes.drop()
+	for _, r := range later {
+		sh.enterLimbo(r)
 	}
 }
 

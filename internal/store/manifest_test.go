@@ -42,8 +42,8 @@ func TestACheckpointCanGrow(t *testing.T) {
 
 func TestAStateCanGrow(t *testing.T) {
 	sh, _ := seedShard(t)
-	wiretest.RequireSkips(t, sh.snapshot(nil).append(nil), func(data []byte) ([]byte, error) {
+	wiretest.RequireSkips(t, sh.encoded(), func(data []byte) ([]byte, error) {
 		st, err := decodeState(data, nil)
-		return st.snapshot(nil).append(nil), err
+		return st.encoded(), err
 	})
 }

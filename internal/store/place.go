@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -107,17 +106,6 @@ func firstTimes(b *batch.Batch) []int64 {
 		}
 	}
 	return times
-}
-
-// appendPlaces encodes the places as docs/internals/formats/checkpoint.md says.
-func (l *liveSet) appendPlaces(dst []byte) []byte {
-	var previous head.Place
-	for _, s := range l.all {
-		p := s.buffer.Place()
-		dst = binary.AppendVarint(dst, placeNumber(p)-placeNumber(previous))
-		previous = p
-	}
-	return dst
 }
 
 func placeNumber(p head.Place) int64 { return int64(p.Strip)*lane.Count + int64(p.Lane) }

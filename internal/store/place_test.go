@@ -72,7 +72,7 @@ func TestLanesSurviveACheckpoint(t *testing.T) {
 		}
 		require.NoError(t, p.sh.Apply(cluster.Position{Epoch: 1, Index: p.sh.Position().Index + 1}, batch.Sweep(0), nil))
 	}
-	st, err := decodeState(p.sh.snapshot(nil).append(nil), nil)
+	st, err := decodeState(p.sh.encoded(), nil)
 	require.NoError(t, err)
 	require.Len(t, st.live.series, 3*26)
 	for slot, s := range p.sh.live.all {

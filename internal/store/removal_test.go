@@ -84,7 +84,7 @@ func TestSeriesKeepTheirRecordsAsOthersComeAndGo(t *testing.T) {
 		if r.IntN(4) == 0 {
 			_, err := sh.Checkpoint()
 			require.NoError(t, err)
-			saved, err := decodeState(sh.snapshot(nil).append(nil), nil)
+			saved, err := decodeState(sh.encoded(), nil)
 			require.NoError(t, err)
 			requireLive(t, &saved.live, live)
 		}

@@ -3,8 +3,12 @@ package store
 import (
 	"encoding/binary"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/pairs"
+	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -13,43 +17,84 @@ import (
 // The marks of a saved series.
 const isReturned, isLoaded, isStream = 1, 2, 4
 
-func (st *snapshot) appendSeries(dst []byte) []byte {
-	const usualSeries = 12 // bytes, without the labels
-	var (
-		l      = &st.live
-		stored labelpool.Stored
-		copier = stored.Fill(l.pool.Text)
-		slots  = make([]byte, 0, usualSeries*len(l.series))
-		prev   life
-	)
-	for slot := range uint32(len(l.places)) {
-		slots = wire.AppendBool(slots, l.has(slot))
-		if !l.has(slot) {
-			continue
-		}
-		s := l.lifeAt(slot)
-		s.labels = copier.Copy(s.labels)
-		slots = append(slots, s.idle(), st.savedMarks(&s, slot))
-		slots = binary.AppendVarint(slots, int64(s.birth-prev.birth))
-		slots = binary.AppendUvarint(slots, uint64(s.gen^prev.gen))
-		slots = binary.AppendVarint(slots, s.oldest-prev.oldest)
-		slots = binary.AppendVarint(slots, s.newest-prev.newest)
-		slots = binary.AppendVarint(slots, int64(s.labels.Base)-int64(prev.labels.Base))
-		slots = binary.AppendVarint(slots, int64(s.labels.Variant)-int64(prev.labels.Variant))
-		prev = s
+// seriesWriter encodes the slots of a snapshot, in order.
+type seriesWriter struct {
+	st     *snapshot
+	labels *labelpool.Saver
+	// slots is the end of the section of series, and the others are whole sections.
+	slots, places, digests, shortcuts []byte
+	hasEmptySeries                    bool
+
+	// These are of the last series.
+	slot           uint32 // the next
+	birth          uint64
+	gen            uint32
+	oldest, newest int64
+	ref            labelpool.Ref
+	place          head.Place
+}
+
+func newSeriesWriter(st *snapshot, earlier labelpool.Saved) *seriesWriter {
+	const usualSlot, usualPlace, usualShortcut = 12, 2, 5 // bytes
+	n := st.seriesCount
+	w := &seriesWriter{
+		st: st, labels: labelpool.NewSaver(st.text, earlier),
+		slots: make([]byte, 0, usualSlot*n), places: make([]byte, 0, usualPlace*n),
+		digests: make([]byte, 0, len(digest{})*n), shortcuts: make([]byte, 0, usualShortcut*n),
 	}
-	dst = wire.AppendBytes(dst, stored.Pairs)
-	dst = wire.AppendBytes(dst, stored.Sets)
-	dst = binary.AppendUvarint(dst, uint64(len(l.series)))
-	dst = binary.AppendUvarint(dst, uint64(len(l.places)))
-	return append(dst, slots...)
+	w.slots = binary.AppendUvarint(w.slots, uint64(n))
+	w.slots = binary.AppendUvarint(w.slots, uint64(st.series.end))
+	return w
+}
+
+// add takes the next slot.
+func (w *seriesWriter) add(s *copiedSeries) {
+	w.slot++
+	if s.gen == 0 {
+		w.slots = append(w.slots, 0)
+		return
+	}
+	ref := w.labels.Save(s.labels)
+	dst := append(w.slots, 1, s.idle(), w.st.savedMarks(&s.life, w.slot-1))
+	dst = binary.AppendVarint(dst, int64(s.birth-w.birth))
+	dst = binary.AppendUvarint(dst, uint64(s.gen^w.gen))
+	dst = binary.AppendVarint(dst, s.oldest-w.oldest)
+	dst = binary.AppendVarint(dst, s.newest-w.newest)
+	dst = binary.AppendVarint(dst, int64(ref.Base)-int64(w.ref.Base))
+	w.slots = binary.AppendVarint(dst, int64(ref.Variant)-int64(w.ref.Variant))
+	w.places = binary.AppendVarint(w.places, placeNumber(s.buffer.Place())-placeNumber(w.place))
+	w.addShortcut(s)
+
+	w.birth = s.birth
+	w.gen = s.gen
+	w.oldest = s.oldest
+	w.newest = s.newest
+	w.ref = ref
+	w.place = s.buffer.Place()
+	w.hasEmptySeries = w.hasEmptySeries || s.newest == noSamples
+}
+
+// addShortcut notes what a reader would otherwise work out from all of a series' labels.
+func (w *seriesWriter) addShortcut(s *copiedSeries) {
+	if s.is(aStream) || w.st.typed[s.metric] {
+		w.shortcuts = append(w.shortcuts, 0)
+		return
+	}
+	scrape := s.key.Scrape()
+	w.shortcuts = append(binary.AppendUvarint(w.shortcuts, uint64(s.metric)+1), byte(scrape), byte(scrape>>8), s.weight)
+	w.digests = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(w.digests, s.key.Lo), uint16(s.key.Hi))
+}
+
+// sectionSize returns the length of the section of series.
+func (w *seriesWriter) sectionSize(labels labelpool.Saved) int {
+	return protowire.SizeBytes(labels.PairBytes) + protowire.SizeBytes(labels.SetBytes) + len(w.slots)
 }
 
 func (st *snapshot) savedMarks(s *life, slot uint32) (marks byte) {
 	if s.returned() {
 		marks |= isReturned
 	}
-	if at, ok := st.loaded[slot]; ok && at == s.newest {
+	if st.loaded != nil && st.isLoaded(slot, s.newest) {
 		marks |= isLoaded
 	}
 	if s.is(aStream) {
@@ -57,6 +102,14 @@ func (st *snapshot) savedMarks(s *life, slot uint32) (marks byte) {
 	}
 	return marks
 }
+
+func (st *snapshot) isLoaded(slot uint32, newest int64) bool {
+	at, ok := st.loaded[slot]
+	return ok && at == newest
+}
+
+// knownSeries is the sections that spare a reader the hashing of labels. They are empty in a state of release 0.5.0 or earlier.
+type knownSeries struct{ digests, shortcuts []byte }
 
 // labelForm is how a state holds its series' labels.
 type labelForm int
@@ -70,9 +123,12 @@ const (
 // seriesReader decodes saved series, each of which is relative to the one before.
 type seriesReader struct {
 	*wire.Reader
-	form     labelForm
-	pool     *labelpool.Pool
-	restorer *labelpool.Restorer
+	form       labelForm
+	live       *liveSet
+	restorer   *labelpool.Restorer
+	known      knownSeries
+	metrics    map[uint64]uint32 // by their numbers in known
+	lastMetric uint64            // that number of the last series, or 0
 
 	// These are of the last series.
 	life
@@ -93,11 +149,11 @@ func (r *seriesReader) readPool() (added int) {
 	if r.form == withVariants {
 		stored.Sets = r.Bytes()
 	}
-	r.restorer = r.pool.Restore(stored)
+	r.restorer = r.live.pool.Restore(stored)
 	return int(uint32(r.Uvarint()))
 }
 
-// next reads a series but for its metric, and reports whether that is whole.
+// next reads a series, and reports whether it is whole.
 func (r *seriesReader) next() bool {
 	r.setIdle(r.Byte())
 	r.savedMarks = r.Byte()
@@ -109,9 +165,49 @@ func (r *seriesReader) next() bool {
 	if !r.readLabels() || r.gen == 0 {
 		return false
 	}
+	r.traits = 0
+	number, size := binary.Uvarint(r.known.shortcuts)
+	r.known.shortcuts = r.known.shortcuts[max(size, 0):]
+	if number != 0 {
+		return r.takeShortcut(number)
+	}
+	r.lastMetric = 0
+	return r.define()
+}
+
+// takeShortcut completes a series by what is known of it, and of the metric with some number.
+func (r *seriesReader) takeShortcut(number uint64) (whole bool) {
+	const size = 3 // the scrape and the weight
+	shortcut, digests := r.known.shortcuts, r.known.digests
+	if len(shortcut) < size || len(digests) < len(digest{}) || r.savedMarks&isStream != 0 {
+		return false
+	}
+	r.known = knownSeries{digests[len(digest{}):], shortcut[size:]}
+	if number != r.lastMetric {
+		r.lastMetric = number
+		metric, isKnown := r.metrics[number]
+		if !isKnown {
+			metric = r.live.metricNamed(r.live.pool.Get(r.labels, segment.NameLabel))
+			r.metrics[number] = metric
+		}
+		r.metric = metric
+		r.key.Hi = uint64(segment.MetricHash(r.live.metrics[metric].name)) << 32
+	}
+	d := (*digest)(digests)
+	r.key = segment.Key{Hi: uint64(r.key.Metric())<<32 | uint64(binary.LittleEndian.Uint16(shortcut))<<16 | uint64(d.high()), Lo: d.low()}
+	r.definition.weight = shortcut[2]
+	r.definition.typed = false
+	return true
+}
+
+// define completes a series by its labels.
+func (r *seriesReader) define() (whole bool) {
+	r.encoded = r.live.pool.Append(r.encoded[:0], r.labels)
 	r.definition = definitionOf(r.encoded)
 	d := &r.definition
-	r.traits = 0
+	if l := r.live; len(l.metrics) == 0 || l.metrics[r.metric].name != d.name {
+		r.metric = l.metricNamed(d.name)
+	}
 	if r.savedMarks&isStream == 0 {
 		r.key = d.key()
 		return true
@@ -127,24 +223,24 @@ func (r *seriesReader) next() bool {
 func (r *seriesReader) readLabels() (whole bool) {
 	if r.form == spelledOut {
 		r.encoded = wire.AppendLabels(r.encoded[:0], r.Labels())
-		r.labels = r.pool.Add(r.encoded)
+		r.labels = r.live.pool.Add(r.encoded)
 		return true
 	}
 	r.savedLabels.Base += uint32(r.Varint())
 	if r.form == withVariants {
 		r.savedLabels.Variant += uint32(r.Varint())
 	}
-	r.encoded, r.labels, whole = r.restorer.Copy(r.encoded[:0], r.savedLabels)
+	r.labels, whole = r.restorer.Copy(r.savedLabels)
 	return whole
 }
 
 // read fills an empty set, whose series then need state.placeAll. It returns what state.loaded holds.
-func (l *liveSet) read(in *wire.Reader, form labelForm) (loaded map[uint32]int64) {
+func (l *liveSet) read(in *wire.Reader, form labelForm, known knownSeries) (loaded map[uint32]int64) {
 	if l.places != nil {
 		in.Failf("two lists of series")
 		return nil
 	}
-	r := seriesReader{Reader: in, form: form, pool: &l.pool}
+	r := seriesReader{Reader: in, form: form, live: l, known: known, metrics: map[uint64]uint32{}}
 	added := r.readPool()
 	l.places = make([]uint32, r.Count())
 	capacity := min(len(l.places), added)
@@ -174,9 +270,6 @@ func (l *liveSet) read(in *wire.Reader, form labelForm) (loaded map[uint32]int64
 			loaded[slot] = r.newest
 		}
 		s := &r.life
-		if len(l.metrics) == 0 || l.metrics[s.metric].name != r.definition.name {
-			s.metric = l.metricNamed(r.definition.name)
-		}
 		if cohort == noCohort || !l.cohorts[cohort].admits(s) {
 			at := beginning{uint64(s.labels.Base), s.oldest}
 			var known bool

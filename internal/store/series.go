@@ -178,11 +178,15 @@ func (l *liveSet) oldestAt(slot uint32) int64 { return l.heldAt(slot).oldest }
 func (l *liveSet) heldAt(slot uint32) held {
 	i := l.places[slot] - 1
 	s, id := &l.series[i], &l.identities[i]
-	oldest := l.cohorts[id.cohort].oldest
+	return held{s, l.keyOf(id), l.cohorts[id.cohort].oldestOf(s)}
+}
+
+// oldestOf returns the oldest time of a member.
+func (c *cohort) oldestOf(s *series) int64 {
 	if s.marks&lacksOldest != 0 {
-		oldest = math.MaxInt64
+		return math.MaxInt64
 	}
-	return held{s, l.keyOf(id), oldest}
+	return c.oldest
 }
 
 func (l *liveSet) lifeAt(slot uint32) life {

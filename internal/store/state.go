@@ -21,17 +21,21 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// snapshot is a state that later entries do not touch. Of its live set it has only the series' records, the marks of writes, and
-// the text of the labels.
+// snapshot is a state that later entries do not touch. Of its live set it has only the marks of writes.
 type snapshot struct {
 	state
+	series          *seriesCopy
+	text            labelpool.Text
+	renewals        int // of the pool
+	seriesCount     int
+	typed           []bool // by metric
 	encodedReplicas []byte
 	savedExemplars  exemplar.Snapshot // in the place of state.exemplars
 	encodedWriters  []byte            // in the place of state.writers
 }
 
-// snapshot copies the series' records into the memory of room, if they fit. room may be nil.
-func (st *state) snapshot(room *liveSet) *snapshot {
+// snapshot leaves the live series to be copied later.
+func (st *state) snapshot() *snapshot {
 	out := &snapshot{state: *st, encodedReplicas: st.replicas.Append(nil)}
 	out.rewrites = st.rewrites.Folded()
 	out.descriptions = st.descriptions.Clone()
@@ -44,16 +48,15 @@ func (st *state) snapshot(room *liveSet) *snapshot {
 	out.encodedWriters = st.writers.Append(nil)
 	out.suspects = st.suspects.Clone()
 	out.loaded = maps.Clone(st.loaded)
-	if room == nil {
-		room = new(liveSet)
-	}
-	out.live = liveSet{
-		places:     append(room.places[:0], st.live.places...),
-		series:     append(room.series[:0], st.live.series...),
-		identities: append(room.identities[:0], st.live.identities...),
-		cohorts:    append(room.cohorts[:0], st.live.cohorts...),
-		pool:       labelpool.Pool{Text: st.live.pool.Text},
-		writes:     change.RestoreWrites(slices.Clone(st.live.writes.All())),
+
+	l := &st.live
+	out.live = liveSet{writes: change.RestoreWrites(slices.Clone(l.writes.All()))}
+	out.series = newSeriesCopy(l)
+	out.text = l.pool.Text
+	out.renewals = l.pool.Renewals
+	out.seriesCount = len(l.series)
+	for _, m := range l.metrics {
+		out.typed = append(out.typed, m.typed)
 	}
 	return out
 }
@@ -81,20 +84,24 @@ const (
 	statePlaces    wire.Field = 1001 // after stateSeries
 
 	stateDeletedMetrics = wire.Optional + 510 // after stateDeletions
+	stateDigests        = wire.Optional + 840 // before stateSeries
+	stateShortcuts      = wire.Optional + 841 // likewise
 )
 
-// append encodes the state as docs/internals/formats/checkpoint.md says.
-func (st *snapshot) append(dst []byte) []byte {
-	const usualSeries = 80 // bytes
-	size := usualSeries*len(st.live.series) + len(st.live.places)
-	dst = append(slices.Grow(dst, size), taggedState...)
+// appendHead and appendTail encode the sections between the digests and the series, and those after the series, as
+// docs/internals/formats/checkpoint.md says.
+
+func (st *snapshot) appendHead(dst []byte, w *seriesWriter) []byte {
+	dst = stateShortcuts.AppendBytes(dst, w.shortcuts)
 	dst = stateProgress.Append(dst, st.appendProgress)
 	dst = stateFence.Append(dst, st.appendFence)
 	dst = stateWrites.Append(dst, st.live.writes.All().Append)
 	dst = stateRewrites.Append(dst, func(dst []byte) []byte { return st.rewrites.Append(dst, appendHandle) })
-	dst = stateFamilies.Append(dst, st.descriptions.Append)
-	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
-	dst = statePlaces.AppendLarge(dst, len(st.live.series), st.live.appendPlaces)
+	return stateFamilies.Append(dst, st.descriptions.Append)
+}
+
+func (st *snapshot) appendTail(dst []byte, w *seriesWriter) []byte {
+	dst = append(statePlaces.AppendStart(dst, len(w.places)), w.places...)
 	dst = stateDeletions.Append(dst, st.deletions.Append)
 	dst = stateDeletedMetrics.AppendBytes(dst, st.deletions.AppendMetrics(nil))
 	dst = statePairs.Append(dst, st.legacy.Append)
@@ -135,6 +142,7 @@ func decodeState(data []byte, d *labelpool.Dictionary) (st state, err error) {
 
 func decodeSections(sections []byte, d *labelpool.Dictionary) (st state, places []head.Place, err error) {
 	st.live.pool = labelpool.New(d)
+	var known knownSeries
 	r := wire.NewReader(sections)
 	for f := range r.Fields() {
 		switch f {
@@ -149,7 +157,11 @@ func decodeSections(sections []byte, d *labelpool.Dictionary) (st state, places 
 		case stateFamilies:
 			st.descriptions = descriptions.Read(r)
 		case stateSeries:
-			st.loaded = st.live.read(r, withVariants)
+			st.loaded = st.live.read(r, withVariants, known)
+		case stateDigests:
+			known.digests = r.Rest()
+		case stateShortcuts:
+			known.shortcuts = r.Rest()
 		case statePlaces:
 			places = st.readPlaces(r)
 		case stateDeletions:

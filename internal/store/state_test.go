@@ -6,6 +6,7 @@ import (
 	"testing"
 	"unsafe"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
@@ -13,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -38,10 +40,10 @@ func seedShard(f testing.TB) (*Shard, []byte) {
 
 func FuzzState(f *testing.F) {
 	sh, _ := seedShard(f)
-	f.Add(sh.snapshot(nil).append(nil))
+	f.Add(sh.encoded())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if st, err := decodeState(data, nil); err == nil {
-			again, err := decodeState(st.snapshot(nil).append(nil), nil)
+			again, err := decodeState(st.encoded(), nil)
 			require.NoError(t, err)
 			require.Equal(t, len(st.live.series), len(again.live.series))
 		}
@@ -103,10 +105,26 @@ func TestACheckpointForgetsTheLabelsOfASeriesThatRetiredEmpty(t *testing.T) {
 		always.Define(labels.FromStrings("__name__", "g", "id", strconv.Itoa(i)))
 	}
 	apply(once.Append(nil))
-	require.Contains(t, string(sh.snapshot(nil).append(nil)), "hunter2")
+	require.Contains(t, string(sh.encoded()), "hunter2")
 	for range retireAfter {
 		apply(always.Append(nil))
 		apply(batch.Sweep(0))
 	}
-	require.NotContains(t, string(sh.snapshot(nil).append(nil)), "hunter2")
+	require.NotContains(t, string(sh.encoded()), "hunter2")
+}
+
+// encoded returns a state as a checkpoint has it, but not compressed.
+func (st *state) encoded() []byte {
+	saved := st.snapshot()
+	w := newSeriesWriter(saved, labelpool.Saved{})
+	for capacity := make([]copiedSeries, slotsAtOnce); saved.series.next < saved.series.end; {
+		for _, s := range saved.series.take(capacity) {
+			w.add(&s)
+		}
+	}
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest))
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	packed, _ := (&Store{encoder: encoder}).compress(saved, w, earlierLabels{})
+	data, _ := decoder.DecodeAll(packed, nil)
+	return data
 }

@@ -75,8 +75,8 @@ type Store struct {
 	encoder  *zstd.Encoder
 	decoder  *zstd.Decoder
 
-	scratch, samples, buffers, captureLists sync.Pool
-	merged, evictedExemplars                prometheus.Counter
+	scratch, samples         sync.Pool
+	merged, evictedExemplars prometheus.Counter
 
 	ctx                 context.Context // ends at Close
 	cancel              context.CancelFunc
@@ -107,12 +107,10 @@ func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{
 		dir: dir, tmp: filepath.Join(dir, "tmp"), log: cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)),
 		onDamage: opts.OnDamage, spare: opts.Spare, syncDir: wire.SyncDir,
-		mapped:       new(atomic.Int64),
-		scratch:      sync.Pool{New: func() any { return new(scratch) }},
-		samples:      sync.Pool{New: func() any { return new(Samples) }},
-		captureLists: sync.Pool{New: func() any { return new(captureLists) }},
-		buffers:      sync.Pool{New: func() any { return new([2][]byte) }},
-		compactions:  make(chore, compactors), scrubs: make(chore, 1),
+		mapped:      new(atomic.Int64),
+		scratch:     sync.Pool{New: func() any { return new(scratch) }},
+		samples:     sync.Pool{New: func() any { return new(Samples) }},
+		compactions: make(chore, compactors), scrubs: make(chore, 1),
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64), maxMerge: cmp.Or(opts.MaxMergeBytes, math.MaxInt64),
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/lane"
@@ -42,36 +41,35 @@ func (st *state) metricOf(slot uint32) *metric {
 
 // tailDemand says, by strip, which lanes may have tails, and how many milliseconds of each were read as windows.
 type tailDemand struct {
+	byMetric []int64 // those milliseconds
 	lanes    []lane.Mask
 	windowed []int64
 }
 
-// takeTailDemand is a part of a capture, and starts the count again.
+// takeTailDemand is a part of a capture, and starts the count again. The series are still to be added.
 func (sh *Shard) takeTailDemand() (d tailDemand) {
-	if !slices.ContainsFunc(sh.live.metrics, func(m *metric) bool { return m.windowed.Load() > 0 }) {
-		return d
-	}
-	for slot, s := range sh.live.all {
-		m, p := sh.metricOf(slot), s.buffer.Place()
-		windowed := m.windowed.Load()
-		if windowed == 0 || s.hasExtra() { // The file will have samples of such a series that its table lacks.
-			continue
-		}
-		for len(d.lanes) <= int(p.Strip) {
-			d.lanes = append(d.lanes, 0)
-			d.windowed = append(d.windowed, 0)
-		}
-		d.lanes[p.Strip] |= lane.Only(int(p.Lane))
-		d.windowed[p.Strip] = windowed / int64(len(m.Slots))
-	}
-	for _, m := range sh.live.metrics {
-		m.windowed.Store(0)
+	d.byMetric = make([]int64, len(sh.live.metrics))
+	for i, m := range sh.live.metrics {
+		d.byMetric[i] = m.windowed.Swap(0) / int64(max(len(m.Slots), 1))
 	}
 	return d
 }
 
+func (d *tailDemand) add(s *life) {
+	windowed, p := d.byMetric[s.metric], s.buffer.Place()
+	if windowed == 0 || s.hasExtra() { // The file will have samples of such a series that its table lacks.
+		return
+	}
+	for len(d.lanes) <= int(p.Strip) {
+		d.lanes = append(d.lanes, 0)
+		d.windowed = append(d.windowed, 0)
+	}
+	d.lanes[p.Strip] |= lane.Only(int(p.Lane))
+	d.windowed[p.Strip] = windowed
+}
+
 // tails returns those that are worth their memory, or nil.
-func (d tailDemand) tails(frozen *head.Frozen) *head.Tails {
+func (d *tailDemand) tails(frozen *head.Frozen) *head.Tails {
 	for strip, windowed := range d.windowed {
 		if windowed/tailCoverage < frozen.Span(uint32(strip)) {
 			d.lanes[strip] = 0

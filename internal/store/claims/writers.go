@@ -21,6 +21,9 @@ func (ws *Writers) Bytes() int64 {
 // Has reports whether OTLP senders write a live series.
 func (ws *Writers) Has(slot uint32) bool { return int(slot) < len(ws.bySlot) && ws.bySlot[slot] != nil }
 
+// IsEmpty reports whether no series has a state.
+func (ws *Writers) IsEmpty() bool { return ws.series == 0 }
+
 func (ws *Writers) set(slot uint32, state *writers.Series) {
 	if missing := int(slot) + 1 - len(ws.bySlot); missing > 0 {
 		ws.bySlot = append(ws.bySlot, make([]*writers.Series, missing)...)

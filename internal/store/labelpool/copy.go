@@ -1,11 +1,8 @@
 package labelpool
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "encoding/binary"
 
-// A destination is a Pool or a Stored. Its methods return what a set or a Ref needs of an item.
+// A destination is a Pool or a Saver. Its methods return what a set or a Ref needs of an item.
 type destination interface {
 	addPair([]byte) int
 	addBase([]byte) uint32
@@ -16,7 +13,7 @@ type destination interface {
 type Copier struct {
 	from      Text
 	to        destination
-	pool      *Pool // to, unless that is a Stored
+	pool      *Pool // to, unless that is a Saver
 	samePairs bool  // both use one Dictionary
 
 	// These give the new offset by the old. The first sibling of a strip is a miss in each, so recent and lastBase spare most searches.
@@ -35,6 +32,7 @@ const cachedPairs = 1<<16 - 1
 func (p *Pool) Renew(d *Dictionary) *Copier {
 	old := *p
 	*p = New(d)
+	p.Renewals = old.Renewals + 1
 	c := &Copier{from: old.Text, to: p, pool: p}
 	if old.Uses(d) {
 		c.samePairs = true
@@ -63,21 +61,31 @@ func (c *Copier) Copy(r Ref) Ref {
 		c.pool.Added++
 	}
 	if c.lastBase.from != r.Base+1 {
-		base, known := c.bases.cell(int(r.Base))
-		if !known {
-			*base = int(c.copyBase(r.Base))
-		}
 		c.lastBase.from = r.Base + 1
-		c.lastBase.to = uint32(*base)
+		c.lastBase.to = c.base(r.Base)
 	}
 	if r.Variant == 0 {
 		return Ref{Base: c.lastBase.to}
 	}
-	variant, known := c.variants.cell(int(r.Variant))
+	return Ref{Base: c.lastBase.to, Variant: c.variant(r.Variant)}
+}
+
+// base and variant return the fields of a Ref in the destination, and copy each set once.
+
+func (c *Copier) base(from uint32) uint32 {
+	to, known := c.bases.cell(int(from))
 	if !known {
-		*variant = int(c.copyVariant(r.Variant))
+		*to = int(c.copyBase(from))
 	}
-	return Ref{Base: c.lastBase.to, Variant: uint32(*variant)}
+	return uint32(*to)
+}
+
+func (c *Copier) variant(from uint32) uint32 {
+	to, known := c.variants.cell(int(from))
+	if !known {
+		*to = int(c.copyVariant(from))
+	}
+	return uint32(*to)
 }
 
 func (c *Copier) copyBase(base uint32) uint32 {
@@ -124,26 +132,3 @@ func (c *Copier) copyPair(at, position int) int {
 	recent.to = *to
 	return *to
 }
-
-// Stored is some labels as a checkpoint has them. It is like a Text, but has only its own pairs, in one piece.
-type Stored struct{ Pairs, Sets []byte }
-
-// Fill returns the means to add sets of a Text to s.
-func (s *Stored) Fill(from Text) *Copier {
-	const pairBytes = 3 // for each byte of sets, in Kubernetes' series
-	s.Pairs = slices.Grow(s.Pairs, pairBytes*len(from.Sets))
-	s.Sets = slices.Grow(s.Sets, len(from.Sets))
-	return (&Copier{from: from, to: s}).expect(len(from.Sets))
-}
-
-func (s *Stored) addPair(item []byte) int {
-	s.Pairs = append(s.Pairs, item...)
-	return len(s.Pairs) - len(item)
-}
-
-func (s *Stored) addBase(set []byte) uint32 {
-	s.Sets = append(s.Sets, set...)
-	return uint32(len(s.Sets) - len(set))
-}
-
-func (s *Stored) addVariant(set []byte) uint32 { return 1 + s.addBase(set) }

@@ -22,6 +22,8 @@ import (
 type Pool struct {
 	Text
 	Added int // sets of labels
+	// Renewals is equal as long as the Text only grows.
+	Renewals int
 
 	dictionary *Dictionary
 	brought    int // bytes of the dictionary

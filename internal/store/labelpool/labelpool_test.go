@@ -47,21 +47,37 @@ func TestEverySetComesBack(t *testing.T) {
 		}
 	}
 	var (
-		stored   Stored
 		restored Pool
 		original = p.Text
 	)
-	saver, saved := stored.Fill(p.Text), map[Ref]Ref{}
-	for ref := range want {
-		saved[ref] = saver.Copy(ref)
+	var (
+		stored  Stored
+		earlier Saved
+		saved   = map[Ref]Ref{}
+	)
+	for _, oneIn := range []uint32{7, 3, 1} { // Each turn finds some sets saved already.
+		saver := NewSaver(p.Text, earlier)
+		for ref := range want {
+			if (ref.Base+ref.Variant)%oneIn == 0 {
+				saved[ref] = saver.Save(ref)
+			}
+		}
+		earlier = saver.Saved()
+		stored.Pairs = append(stored.Pairs, saver.Added.Pairs...)
+		stored.Sets = append(stored.Sets, saver.Added.Sets...)
 	}
+	again := NewSaver(p.Text, earlier)
+	for ref := range want {
+		require.Equal(t, saved[ref], again.Save(ref))
+	}
+	require.Empty(t, again.Added.Sets)
 	restorer := restored.Restore(stored)
 	sameDictionary, otherDictionary := p, p
 	toSame, toOther := sameDictionary.Renew(p.dictionary), otherDictionary.Renew(NewDictionary())
 	for ref, lset := range want {
-		encoded, back, whole := restorer.Copy(nil, saved[ref])
+		back, whole := restorer.Copy(saved[ref])
 		require.True(t, whole)
-		require.Equal(t, wire.AppendLabels(nil, lset), encoded)
+		require.Equal(t, wire.AppendLabels(nil, lset), restored.Append(nil, back))
 		copies := map[*Text]Ref{&original: ref, &restored.Text: back, &sameDictionary.Text: toSame.Copy(ref), &otherDictionary.Text: toOther.Copy(ref)}
 		name := text()
 		for in, ref := range copies {
@@ -173,14 +189,16 @@ func FuzzRestore(f *testing.F) {
 		stored Stored
 	)
 	ref, _ := p.AddLike(encode("a", "1", "b", "3"), p.Add(encode("a", "1", "b", "2")).Base)
-	ref = stored.Fill(p.Text).Copy(ref)
+	saver := NewSaver(p.Text, Saved{})
+	ref = saver.Save(ref)
+	stored = saver.Added
 	f.Add(stored.Pairs, stored.Sets, ref.Base, ref.Variant)
 	f.Add(stored.Pairs, stored.Sets, ref.Variant-1, ref.Variant)
 	f.Add(stored.Pairs[:5], stored.Sets, ref.Base, ref.Variant)
 	f.Fuzz(func(t *testing.T, pairs, sets []byte, base, variant uint32) {
 		var p Pool
-		if encoded, ref, whole := p.Restore(Stored{pairs, sets}).Copy(nil, Ref{base, variant}); whole {
-			require.Equal(t, encoded, p.Append(nil, ref))
+		if ref, whole := p.Restore(Stored{pairs, sets}).Copy(Ref{base, variant}); whole {
+			require.True(t, p.Equal(ref, p.Append(nil, ref)))
 			p.Labels(ref)
 		}
 	})

@@ -1,10 +1,6 @@
 package labelpool
 
-import (
-	"encoding/binary"
-
-	"harborline.example/tidemark/internal/wire"
-)
+import "harborline.example/tidemark/internal/wire"
 
 // Restorer is a Copier from a Stored, which may be damaged.
 type Restorer struct {
@@ -13,8 +9,8 @@ type Restorer struct {
 	whole  []uint64 // a bit for each offset at which a pair is known to be whole
 
 	// These are of the last base.
-	base  uint32   // 1 more than its offset
-	pairs [][]byte // in stored
+	base  uint32 // 1 more than its offset
+	pairs int
 }
 
 // Restore returns the means to add sets of s to p, which keeps none of s' memory.
@@ -27,51 +23,28 @@ func (p *Pool) Restore(s Stored) *Restorer {
 	return &Restorer{copier: c.expect(len(s.Sets)), stored: s, whole: make([]uint64, len(s.Pairs)/64+1)}
 }
 
-// Copy is Copier.Copy, and also appends the set as wire.AppendLabels would. It returns false if the set is not whole.
-func (r *Restorer) Copy(dst []byte, ref Ref) (_ []byte, _ Ref, whole bool) {
+// Copy is Copier.Copy. It returns false if the set is not whole.
+func (r *Restorer) Copy(ref Ref) (_ Ref, whole bool) {
 	if int(ref.Base) >= len(r.stored.Sets) || int(ref.Variant) > len(r.stored.Sets) {
-		return dst, Ref{}, false
+		return Ref{}, false
 	}
-	if r.base != ref.Base+1 && !r.readBase(ref.Base) {
-		return dst, Ref{}, false
+	if r.base != ref.Base+1 && !r.checkBase(ref.Base) {
+		return Ref{}, false
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(r.pairs)))
-	next := 0 // the first position that dst lacks
-	if ref.Variant != 0 {
-		in := wire.NewReader(r.stored.Sets[ref.Variant-1:])
-		for range in.Count() {
-			position := in.Uvarint()
-			replacement := r.pairAt(in.Uvarint())
-			if position < uint64(next) || position >= uint64(len(r.pairs)) || replacement == nil {
-				return dst, Ref{}, false
-			}
-			dst = append(appendAll(dst, r.pairs[next:position]), replacement...)
-			next = int(position) + 1
-		}
-		if in.Err() != nil {
-			return dst, Ref{}, false
-		}
+	if ref.Variant != 0 && !r.checkVariant(ref.Variant) {
+		return Ref{}, false
 	}
-	return appendAll(dst, r.pairs[next:]), r.copier.Copy(ref), true
+	return r.copier.Copy(ref), true
 }
 
-func appendAll(dst []byte, pairs [][]byte) []byte {
-	for _, pair := range pairs {
-		dst = append(dst, pair...)
-	}
-	return dst
-}
-
-func (r *Restorer) readBase(base uint32) (whole bool) {
+func (r *Restorer) checkBase(base uint32) (whole bool) {
 	r.base = 0
-	r.pairs = r.pairs[:0]
 	in := wire.NewReader(r.stored.Sets[base:])
-	for range in.Count() {
-		pair := r.pairAt(in.Uvarint())
-		if pair == nil {
+	r.pairs = in.Count()
+	for range r.pairs {
+		if !r.hasPairAt(in.Uvarint()) {
 			return false
 		}
-		r.pairs = append(r.pairs, pair)
 	}
 	if in.Err() != nil {
 		return false
@@ -80,19 +53,32 @@ func (r *Restorer) readBase(base uint32) (whole bool) {
 	return true
 }
 
-// pairAt returns nil unless a whole pair is at an offset.
-func (r *Restorer) pairAt(at uint64) []byte {
+// checkVariant takes a variant of the last base.
+func (r *Restorer) checkVariant(variant uint32) (whole bool) {
+	in := wire.NewReader(r.stored.Sets[variant-1:])
+	var next uint64 // the least position that may follow
+	for range in.Count() {
+		position := in.Uvarint()
+		if position < next || position >= uint64(r.pairs) || !r.hasPairAt(in.Uvarint()) {
+			return false
+		}
+		next = position + 1
+	}
+	return in.Err() == nil
+}
+
+// hasPairAt reports whether a whole pair is at an offset.
+func (r *Restorer) hasPairAt(at uint64) bool {
 	const maxLength = 1<<24 - 1 // that labels.Labels can hold
 	if at >= uint64(len(r.stored.Pairs)) {
-		return nil
+		return false
 	}
-	data := r.stored.Pairs[at:]
 	if r.whole[at/64]&(1<<(at%64)) == 0 {
-		in := wire.NewReader(data)
+		in := wire.NewReader(r.stored.Pairs[at:])
 		if name, value := in.Bytes(), in.Bytes(); in.Err() != nil || max(len(name), len(value)) > maxLength {
-			return nil
+			return false
 		}
 		r.whole[at/64] |= 1 << (at % 64)
 	}
-	return pair(data)
+	return true
 }

@@ -1,0 +1,147 @@
+package labelpool
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// Stored is some labels as a checkpoint has them. It is like a Text, but has only its own pairs, in one piece.
+type Stored struct{ Pairs, Sets []byte }
+
+// Saved tells where a Stored has the sets of one Text, without its bytes. The zero value has none.
+type Saved struct {
+	PairBytes, SetBytes int // of the Stored
+
+	// places has two varints for each set, in the order of the Text: its offset there and in the Stored, each minus that of the
+	// set before. It takes about a byte a series.
+	places []byte
+}
+
+// each visits the sets' offsets, in the order of the Text.
+func (s *Saved) each(visit func(from, to uint32) bool) {
+	var from, to uint32
+	for rest := s.places; len(rest) > 0; {
+		var forward, zigzag int
+		forward, rest = uvarint(rest)
+		zigzag, rest = uvarint(rest)
+		from += uint32(forward)
+		to += uint32(zigzag>>1 ^ -(zigzag & 1))
+		if !visit(from, to) {
+			return
+		}
+	}
+}
+
+// Saver extends a Stored by the sets of a Text that it lacks. Between two checkpoints about one series in thirty is new.
+type Saver struct {
+	// Added follows the earlier bytes. It may repeat their pairs.
+	Added Stored
+
+	earlier Saved
+	copier  Copier
+	// isSaved has a bit for each offset of an earlier set, and before counts the bits in the words before. The two lead to its
+	// place in to.
+	isSaved    []uint64
+	before, to []uint32
+	lastBase   struct{ from, to uint32 } // from is 1 more than an offset
+}
+
+// NewSaver takes what an earlier Saver of the same Text has saved. The Text may have grown since.
+func NewSaver(from Text, earlier Saved) *Saver {
+	s := &Saver{earlier: earlier, isSaved: make([]uint64, len(from.Sets)/64+1)}
+	s.copier = Copier{from: from, to: s}
+	s.to = make([]uint32, 0, len(earlier.places)/2)
+	for from, to := range earlier.each {
+		s.isSaved[from/64] |= 1 << (from % 64)
+		s.to = append(s.to, to)
+	}
+	s.before = make([]uint32, len(s.isSaved))
+	for i, word := range s.isSaved[:len(s.isSaved)-1] {
+		s.before[i+1] = s.before[i] + uint32(bits.OnesCount64(word))
+	}
+
+	const pairBytes = 3 // for each byte of sets, in Kubernetes' series
+	setBytes := max(len(from.Sets)-earlier.SetBytes, 0)
+	s.Added = Stored{Pairs: make([]byte, 0, pairBytes*setBytes), Sets: make([]byte, 0, setBytes)}
+	s.copier.expect(setBytes)
+	return s
+}
+
+// Save returns the Ref that a set has in the Stored.
+func (s *Saver) Save(r Ref) Ref {
+	if s.lastBase.from != r.Base+1 {
+		to, known := s.find(r.Base)
+		if !known {
+			to = s.copier.base(r.Base)
+		}
+		s.lastBase.from = r.Base + 1
+		s.lastBase.to = to
+	}
+	if r.Variant == 0 {
+		return Ref{Base: s.lastBase.to}
+	}
+	if to, known := s.find(r.Variant - 1); known {
+		return Ref{Base: s.lastBase.to, Variant: to + 1}
+	}
+	return Ref{Base: s.lastBase.to, Variant: s.copier.variant(r.Variant)}
+}
+
+func (s *Saver) find(from uint32) (to uint32, known bool) {
+	word, bit := s.isSaved[from/64], uint64(1)<<(from%64)
+	if word&bit == 0 {
+		return 0, false
+	}
+	return s.to[int(s.before[from/64])+bits.OnesCount64(word&(bit-1))], true
+}
+
+// Saved returns the earlier sets and the added ones.
+func (s *Saver) Saved() Saved {
+	out := s.earlier
+	out.PairBytes += len(s.Added.Pairs)
+	out.SetBytes += len(s.Added.Sets)
+	if len(s.Added.Sets) == 0 {
+		return out
+	}
+	added := make([]uint64, 0, s.copier.bases.taken+s.copier.variants.taken) // from, and below that to
+	for from, to := range s.copier.bases.all {
+		added = append(added, uint64(from)<<32|uint64(to))
+	}
+	for from, to := range s.copier.variants.all {
+		added = append(added, uint64(from-1)<<32|uint64(to-1))
+	}
+	slices.Sort(added)
+
+	places := make([]byte, 0, len(out.places)+4*len(added))
+	var last struct{ from, to uint32 }
+	add := func(from, to uint32) {
+		places = binary.AppendUvarint(places, uint64(from-last.from))
+		places = binary.AppendVarint(places, int64(to)-int64(last.to))
+		last.from = from
+		last.to = to
+	}
+	addBefore := func(end uint64) {
+		for ; len(added) > 0 && added[0]>>32 < end; added = added[1:] {
+			add(uint32(added[0]>>32), uint32(added[0]))
+		}
+	}
+	for from, to := range s.earlier.each {
+		addBefore(uint64(from))
+		add(from, to)
+	}
+	addBefore(1 << 32)
+	out.places = slices.Clone(places)
+	return out
+}
+
+func (s *Saver) addPair(item []byte) int {
+	s.Added.Pairs = append(s.Added.Pairs, item...)
+	return s.earlier.PairBytes + len(s.Added.Pairs) - len(item)
+}
+
+func (s *Saver) addBase(set []byte) uint32 {
+	s.Added.Sets = append(s.Added.Sets, set...)
+	return uint32(s.earlier.SetBytes + len(s.Added.Sets) - len(set))
+}
+
+func (s *Saver) addVariant(set []byte) uint32 { return 1 + s.addBase(set) }

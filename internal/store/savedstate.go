@@ -1,0 +1,133 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/labelpool"
+)
+
+// A saved state is a series of Zstandard frames. Labels are most of its bytes and seldom change, so a checkpoint takes their frames
+// over from the last one, and adds frames for the new series' labels.
+
+// mostAdditions bounds the frames. Labels of retired series stay in them until all are written afresh.
+const mostAdditions = 16
+
+// savedLabels tells which labels a published state has, and where. The zero value has none to take over.
+type savedLabels struct {
+	labelpool.Saved
+	pairs, sets struct{ from, to int } // their frames in the state
+	additions   int
+	renewals    int    // of the pool
+	removal     uint64 // as LastRemoval was
+}
+
+// earlierLabels is savedLabels with the bytes of the frames.
+type earlierLabels struct {
+	savedLabels
+	pairFrames, setFrames []byte
+}
+
+// earlierLabels returns what the next state may take over. The caller holds disk, and no longer mu.
+func (sh *Shard) earlierLabels(st *snapshot) earlierLabels {
+	_, p, _ := sh.view()
+	l := p.labels
+	if l.SetBytes == 0 || l.additions >= mostAdditions || l.renewals != st.renewals || l.removal != st.lastRemoval() {
+		return earlierLabels{}
+	}
+	read, err := p.withState(sh.dir)
+	if err != nil { // The new checkpoint replaces the damaged one.
+		return earlierLabels{}
+	}
+	return earlierLabels{l, read.state[l.pairs.from:l.pairs.to], read.state[l.sets.from:l.sets.to]}
+}
+
+// sizeFrame begins a frame that decoders skip. It has the size of the whole state, which spares a copy at each later frame.
+const sizeFrame = "\x5d\x2a\x4d\x18\x08\x00\x00\x00"
+
+// compress returns the saved state, and what a later one may take over from it.
+func (s *Store) compress(st *snapshot, w *seriesWriter, earlier earlierLabels) ([]byte, savedLabels) {
+	l := savedLabels{Saved: w.labels.Saved(), additions: earlier.additions, renewals: st.renewals, removal: st.lastRemoval()}
+	added := w.labels.Added
+	if len(added.Sets) > 0 {
+		l.additions++
+	}
+	head, tail := st.appendHead(nil, w), st.appendTail(nil, w)
+	head = stateSeries.AppendStart(head, w.sectionSize(l.Saved))
+	head = binary.AppendUvarint(head, uint64(l.PairBytes))
+
+	const usualRatio = 2
+	out := make([]byte, 0, len(earlier.pairFrames)+len(earlier.setFrames)+len(w.digests)+(len(added.Pairs)+len(w.slots))/usualRatio)
+	out = append(out, sizeFrame+"12345678"...)
+	size := earlier.PairBytes + earlier.SetBytes
+	addFrame := func(data []byte) {
+		if len(data) > 0 {
+			out = s.encoder.EncodeAll(data, out)
+			size += len(data)
+		}
+	}
+	addFrame(stateDigests.AppendStart([]byte(taggedState), len(w.digests)))
+	out = appendRawFrame(out, w.digests)
+	size += len(w.digests)
+	addFrame(head)
+
+	l.pairs.from = len(out)
+	out = append(out, earlier.pairFrames...)
+	addFrame(added.Pairs)
+	l.pairs.to = len(out)
+	addFrame(binary.AppendUvarint(nil, uint64(l.SetBytes)))
+	l.sets.from = len(out)
+	out = append(out, earlier.setFrames...)
+	addFrame(added.Sets)
+	l.sets.to = len(out)
+
+	addFrame(w.slots)
+	addFrame(tail)
+	binary.LittleEndian.PutUint64(out[len(sizeFrame):], uint64(size))
+	// A series that a deletion has left with no samples retires without a trace, so its labels must not be taken over.
+	if w.hasEmptySeries && l.removal > 0 {
+		l = savedLabels{}
+	}
+	return out, l
+}
+
+// appendRawFrame appends a frame of bytes that would not get smaller, such as hashes.
+func appendRawFrame(dst, data []byte) []byte {
+	const (
+		header    = "\x28\xb5\x2f\xfd\x00\x38" // with no size or checksum, and a window of one block
+		blockSize = 128 << 10
+	)
+	if len(data) == 0 {
+		return dst
+	}
+	dst = append(dst, header...)
+	for len(data) > 0 {
+		n := min(len(data), blockSize)
+		block := n << 3
+		if n == len(data) {
+			block |= 1 // the last
+		}
+		dst = append(dst, byte(block), byte(block>>8), byte(block>>16))
+		dst = append(dst, data[:n]...)
+		data = data[n:]
+	}
+	return dst
+}
+
+// unpackState undoes compress. No bytes stand for the empty log.
+func (s *Store) unpackState(packed []byte) (state, error) {
+	if len(packed) == 0 {
+		return s.emptyState(), nil
+	}
+	var room []byte
+	if at := len(sizeFrame); len(packed) >= at+8 && string(packed[:at]) == sizeFrame {
+		const slack, mostRatio = 64, 64 // The decoder wants some room behind the end, and a damaged size must not take all memory.
+		room = slices.Grow(room, int(min(binary.LittleEndian.Uint64(packed[at:]), mostRatio*uint64(len(packed))))+slack)
+	}
+	data, err := s.decoder.DecodeAll(packed, room)
+	if err != nil {
+		return state{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return decodeState(data, s.dictionaries.Current())
+}
