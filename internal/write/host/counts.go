@@ -88,7 +88,7 @@ func (h *Host) runReviews() {
 			return
 		}
 		began := time.Now()
-		h.series.review(h.slots.held())
+		h.series.review(h.slots.held(), 1)
 		took = time.Since(began)
 		h.freeOldDictionary()
 	}

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	entryOverhead = 64      // what an entry costs beyond its bytes, in bytes
-	fetchBytes    = 2 << 20 // read back for lagging peers in one Work
-	diskRetry     = 250 * time.Millisecond
+	entryOverhead  = 64       // what an entry costs beyond its bytes, in bytes
+	fetchBytes     = 2 << 20  // read back for lagging peers in one Work
+	fetchBytesEach = 64 << 10 // of one shard, if many lag: the peer applies each shard on one core
+	diskRetry      = 250 * time.Millisecond
 )
 
 // runDisk logs the protocol's Work. What arrives during one sync makes up the next, so load makes the batches larger.
@@ -233,10 +234,11 @@ func (h *Host) fetch(fetches []replica.Fetch) {
 	budget := fetchBytes
 	for i := 0; i < len(fetches) && budget > 0; i++ {
 		f := &fetches[i]
+		least := max(budget-max(fetchBytes/len(fetches), fetchBytesEach), 0)
 		err := h.log.Read(f.Shard, f.From, f.To, func(r *wal.Record) bool {
 			f.Entries = append(f.Entries, replica.Entry{Pos: r.Pos, Data: slices.Clone(r.Data)})
 			budget -= len(r.Data) + 4*entryOverhead
-			return budget > 0
+			return budget > least
 		})
 		f.Gone = err != nil && len(f.Entries) == 0
 	}

@@ -143,7 +143,7 @@ type Host struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	workReady, viewsReady chan struct{}
+	workReady, viewsReady, keysWanted chan struct{}
 	// Turns at the two halves of a checkpoint. In one queue, none would be published until all that are due were written.
 	capturing, publishing chan struct{}
 	capturingLarge        chan struct{} // see inCapturingTurn
@@ -175,7 +175,7 @@ func Start(cfg Config) (*Host, error) {
 	}
 	h := &Host{
 		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), ticketBase: rand.Uint64() >> 1, copies: newCopier(cfg.Cores), mover: newMover(),
-		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
+		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1), keysWanted: make(chan struct{}, 1),
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 		capturingLarge: make(chan struct{}, 1),
 		removing:       make(chan struct{}, opensAtOnce),
@@ -210,7 +210,7 @@ func Start(cfg Config) (*Host, error) {
 	h.node = replica.New(replica.Config{ID: cfg.ID, Env: env{h}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Found: found, Seals: h.loadSeals()})
 	h.metrics = newMetrics(h)
 	h.series.refused = h.metrics.refusedSeries
-	h.series.review(h.slots.held())
+	h.series.review(h.slots.held(), runtime.GOMAXPROCS(0))
 	h.series.measure(cfg.Store.Stats())
 	h.series.tick()
 	h.measureFootprint()

@@ -58,7 +58,7 @@ func TestATickBeforeAFloodIsAppliedGivesItNoMoreRoom(t *testing.T) {
 		return len(kept.Defines)
 	}
 	require.Equal(t, limit, flood())
-	l.review([]*store.Shard{sh.Shard})
+	l.review([]*store.Shard{sh.Shard}, 1)
 	l.tick()
 	var oneMore batch.Builder
 	oneMore.Float(oneMore.Define(series(offered)), now, 1)

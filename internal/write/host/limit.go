@@ -104,10 +104,8 @@ func (l *seriesLimit) tick() {
 }
 
 // review takes all of the node's shards.
-func (l *seriesLimit) review(shards []*store.Shard) {
-	for _, sh := range shards {
-		sh.Review(time.Now())
-	}
+func (l *seriesLimit) review(shards []*store.Shard, workers int) {
+	inParallel(len(shards), workers, func(i int) { shards[i].Review(time.Now()) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ledger.EndReview()

@@ -62,13 +62,24 @@ func (t *Table) lineLocked(short uint32) uintptr {
 	return uintptr(unsafe.Pointer(unsafe.SliceData(t.cells))) + uintptr(t.home(short))*unsafe.Sizeof(cell{})
 }
 
+// Grow makes room for so many more series.
+func (t *Table) Grow(series int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.growLocked(series)
+}
+
+func (t *Table) growLocked(series int) {
+	if most := t.used + series; 16*most > mostLoad*t.homes {
+		t.resizeLocked(most)
+	}
+}
+
 // Learn adds some series, or gives them new refs.
 func (t *Table) Learn(series []batch.KnownSeries) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if most := t.used + len(series); 16*most > mostLoad*t.homes {
-		t.resizeLocked(most)
-	}
+	t.growLocked(len(series))
 	for i, s := range series {
 		if i+ahead < len(series) {
 			lane.Prefetch([]uintptr{t.lineLocked(series[i+ahead].Key.Short)})

@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Bytes of entries that one peer may have been sent and not yet dealt with, over all shards. A feed that meets the
 // first limit falls behind, and goes on from the disk. One that nothing waits for keeps to the second, so that on a slow
@@ -103,26 +100,4 @@ func (n *Node) announceCommit(s *shard) {
 			l.send(Message{Kind: KindCommit, N: f.commit})
 		}
 	}
-}
-
-// replaying reports whether a learner has yet to deal with what it had missed.
-func (l *link) replaying() bool {
-	return !l.member && l.feed.request != 0 && !l.feed.has(l.feed.target)
-}
-
-// gauge notes whether a peer has a backlog. It has one disk queue for all its shards, so a write to any of them would
-// wait for all of that.
-func (n *Node) gauge(p *peer) {
-	out := &p.out
-	p.pressed = p.behind || n.awake-out.markedAt > keepsUpWithin || slices.ContainsFunc(p.links, (*link).replaying)
-	if out.drained >= out.marked {
-		out.marked = out.sent
-		out.markedAt = n.awake
-	}
-}
-
-// worthAwaiting reports whether writes should begin to wait for a learner: it keeps up, or they cannot do without it,
-// or it has had its time and is simply a little slow.
-func (n *Node) worthAwaiting(l *link) bool {
-	return !n.spared(l.shard) || (n.settled(l.peer) && !l.peer.delay.some() && !n.hampers(l) && (!l.peer.pressed || n.awake-l.feed.began >= replayFor))
 }

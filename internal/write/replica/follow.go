@@ -12,6 +12,7 @@ type pull struct {
 	request   uint64
 	streaming bool   // our log is a prefix of the source's
 	target    uint64 // where the source's log ended when it agreed
+	committed uint64 // how far the source's log had committed when it sent the latest entry
 	needsCopy bool
 }
 
@@ -78,6 +79,9 @@ func (n *Node) startCopy(s *shard, from cluster.ID) {
 func (n *Node) Copied(id cluster.ShardID, pos cluster.Position, ok bool) {
 	s := n.byID[id]
 	n.now, s.copying, s.copyAt = n.env.Now(), false, n.awake+copyRetry
+	if ok && pos.Compare(s.log.last) > 0 { // If the log has moved on again, a pause would only make the next copy longer.
+		s.copyAt = n.awake
+	}
 	if ok {
 		// A checkpoint may be older than the log that it replaces.
 		s.doubtful = s.doubtful || s.broken || pos.Compare(s.log.last) < 0
@@ -100,6 +104,7 @@ func (n *Node) onAnswer(l *link, m *Message) {
 	case m.Kind == KindStream:
 		s.pull.streaming = true
 		s.pull.target = m.Pos.Index
+		n.noteStream(s)
 		if s.applied {
 			l.send(Message{Kind: KindAck, N: s.done})
 		} else {
@@ -157,6 +162,7 @@ func (n *Node) onEntry(l *link, m *Message) {
 		return
 	}
 	s.commit = max(s.commit, min(m.N, m.Pos.Index))
+	s.pull.committed = m.N
 	n.appendEntry(s, m.Pos.Epoch, m.Data, nil)
 	if s.lead != nil {
 		n.touch(s)

@@ -32,7 +32,7 @@ type Frame struct {
 	Sent, Echo, Grant time.Duration
 	Unfit             bool // the sender is stopping, or its disk has stalled
 	Leaving           bool // it is stopping, so its next start follows no crash
-	Behind            bool // its disk is busy with entries that it had missed, perhaps from other peers
+	Behind            bool // it is gaining on entries that it has missed, perhaps from other peers
 	Asks              bool // a read waits for a grant on this frame
 
 	Pace time.Duration // what the sender's disk takes over a Work, in whole milliseconds
@@ -66,13 +66,14 @@ type Flags uint8
 
 // The flags.
 const (
-	Trusted  Flags = 1 << iota // it holds all that has committed
-	Vouches                    // it counts the receiver as a member, so its grants cover this shard
-	Ready                      // no grant of its to the dropped member is alive
-	Serving                    // it is the primary and takes followers
-	Intact                     // nothing suggests that it has lost data
-	Unusable                   // its log cannot be read at present
-	Yields                     // it has lost touch with a member, and its own links are the likelier cause
+	Trusted    Flags = 1 << iota // it holds all that has committed
+	Vouches                      // it counts the receiver as a member, so its grants cover this shard
+	Ready                        // no grant of its to the dropped member is alive
+	Serving                      // it is the primary and takes followers
+	Intact                       // nothing suggests that it has lost data
+	Unusable                     // its log cannot be read at present
+	Yields                       // it has lost touch with a member, and its own links are the likelier cause
+	Unprepared                   // writes would wait if it were made the primary now
 )
 
 // Message concerns one shard. Kind says which fields matter.

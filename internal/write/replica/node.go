@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -27,7 +28,7 @@ const (
 	timeout         = 4 * time.Second         // that a write waits before it is refused
 	transferTimeout = 12 * time.Second        // the same, while a member is still taking in a large frame
 	keepsUpWithin   = 3 * TickEvery           // that a peer may take over entries without counting as pressed
-	replayFor       = 15 * time.Second        // that a pressed learner is left out of commits
+	replayFor       = 15 * time.Second        // that a learner which gains nothing on its backlog is left out of commits
 	copyRetry       = time.Second
 	goneAfter       = 10 * time.Second // without a frame from a peer that the map has down, until it gets fewer heartbeats
 	goneBeatEvery   = 5 * time.Second
@@ -49,6 +50,10 @@ type Env interface {
 	Copy(id cluster.ShardID, from cluster.ID)
 	// Refresh says that a peer has a newer map.
 	Refresh()
+	// Prepare says that this node is about to lead a shard. It is repeated at each Tick while that holds.
+	Prepare(id cluster.ShardID)
+	// Prepared reports whether the shard's writes could go on at once if this node led it.
+	Prepared(id cluster.ShardID) bool
 }
 
 // Config configures a Node.
@@ -58,6 +63,8 @@ type Config struct {
 	Rand  *rand.Rand // must differ at each start
 	Found []Found
 	Seals map[cluster.ShardID]Seal // of the last clean stop, however long ago; may be nil
+	// CatchUpWindow is 0 except in simulations, whose entries are tiny.
+	CatchUpWindow uint64
 }
 
 // Node is one process's part in the protocol.
@@ -67,6 +74,8 @@ type Node struct {
 	boot  uint64 // names this process to its peers
 	token uint64 // the first token of each shard
 	noop  []byte // the entry that opens an epoch
+
+	catchUpWindow uint64
 
 	now      time.Duration // as of the current call
 	started  time.Duration
@@ -92,7 +101,7 @@ type Node struct {
 	waiting   int      // bytes of unresolved writes
 
 	working    bool
-	replaying  bool          // the Work after the last has entries that we had missed
+	catchUp    catchUp
 	workBegan  time.Duration // on now
 	workSince  time.Duration // the same, on awake
 	pace       pace
@@ -105,7 +114,7 @@ type Node struct {
 func New(cfg Config) *Node {
 	n := &Node{
 		id: cfg.ID, env: cfg.Env, token: cfg.Rand.Uint64()>>20 + 1, boot: cfg.Rand.Uint64() | 1,
-		noop: new(batch.Builder).Append(nil), now: cfg.Env.Now(),
+		noop: new(batch.Builder).Append(nil), now: cfg.Env.Now(), catchUpWindow: cmp.Or(cfg.CatchUpWindow, catchUpWindow),
 		byName: map[cluster.ID]*peer{}, givenUp: map[cluster.ID]time.Duration{},
 	}
 	n.started = n.now
@@ -153,6 +162,7 @@ func (n *Node) Tick() {
 	}
 	n.pace.expire(n.awake)
 	n.surveyLinks()
+	n.measureBacklog()
 	for _, p := range n.peers {
 		if !n.working && len(n.queued) == 0 {
 			p.in.taken = p.in.received // entries that were ignored never reach a Work

@@ -21,6 +21,8 @@ type peer struct {
 
 	in  inbound
 	out outbound
+	// window is how many bytes of entries that no commit waits for it may have been sent, and not have dealt with.
+	window uint64
 
 	urgent   bool // send a frame even if there are no messages
 	lastSent time.Duration
@@ -66,7 +68,7 @@ func (o *outbound) inFlight() uint64 { return o.sent - min(o.sent, o.drained) }
 func (n *Node) peer(id cluster.ID) *peer {
 	p := n.byName[id]
 	if p == nil {
-		p = &peer{id: id, in: inbound{want: n.next()}}
+		p = &peer{id: id, window: n.catchUpWindow, in: inbound{want: n.next()}}
 		n.byName[id], n.peers = p, append(n.peers, p)
 	}
 	return p
@@ -120,7 +122,7 @@ func (n *Node) Flush() {
 		n.env.Send(&Frame{
 			Cluster: n.m.Cluster, From: n.id, To: p.id, Boot: n.boot, ToBoot: p.boot,
 			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained, Progress: p.in.progress,
-			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Behind: n.replaying,
+			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Behind: n.catchUp.behind,
 			Asks: p.asking.due, Pace: n.pace.usual, Slow: n.pace.slow, Late: n.comesLate(p), Misses: n.misses, Messages: p.out.messages,
 		})
 		clear(p.out.messages)

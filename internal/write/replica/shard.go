@@ -245,6 +245,9 @@ func (n *Node) review(s *shard) {
 	if s.lead != nil {
 		n.reviewLead(s)
 	}
+	if n.isNextToLead(s) {
+		n.env.Prepare(s.id)
+	}
 	n.tell(s) // before any request, so that the source knows our epoch and token
 	n.follow(s)
 	n.publishPermit(s)
@@ -300,7 +303,8 @@ func (n *Node) tell(s *shard) {
 		s.reported = s.log.last
 	}
 	flags := flag(Trusted, s.trusted) | flag(Ready, n.ready(s)) | flag(Serving, s.lead != nil && s.lead.serving) |
-		flag(Intact, s.intact()) | flag(Unusable, s.broken || s.copying) | flag(Yields, n.yielding(s))
+		flag(Intact, s.intact()) | flag(Unusable, s.broken || s.copying) | flag(Yields, n.yielding(s)) |
+		flag(Unprepared, s.lead == nil && !n.env.Prepared(s.id))
 	for _, l := range s.links {
 		st := state{s.view.Epoch, s.token, flags | flag(Vouches, n.vouches(l)), s.reported}
 		if !l.near {

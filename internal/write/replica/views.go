@@ -340,15 +340,27 @@ func (n *Node) handOver(s *shard) (change, bool) {
 		return change{}, false
 	}
 	wanted := slices.Contains(s.wanted, n.id)
-	for _, id := range s.wanted {
-		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && !n.hampers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || (l.reachesAll() && n.proven(l.peer) && n.rested(l.peer))) {
-			return change{primary: id}, true
+	for i, id := range s.wanted {
+		l := s.linkTo(id)
+		if l != nil && n.couldLead(l) && (!wanted || n.wouldLeadWell(l)) {
+			// Only the first prepares, and it soon has.
+			return change{primary: id}, i > 0 || !l.says(Unprepared)
 		}
 		if wanted {
 			break
 		}
 	}
 	return change{}, false
+}
+
+func (n *Node) couldLead(l *link) bool {
+	isSound := n.offers(l) && !n.hampers(l) && n.settled(l.peer) && !n.unheard(l.peer.id)
+	return l.member && l.says(Trusted) && isSound
+}
+
+// wouldLeadWell reports whether a peer is worth taking a shard from a primary that may keep it.
+func (n *Node) wouldLeadWell(l *link) bool {
+	return l.reachesAll() && n.proven(l.peer) && n.rested(l.peer) && !l.peer.behind
 }
 
 // takeOver is a trusted backup's wish: to replace a primary that is dead, has restarted, is stopping, or cannot reach

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -101,12 +102,14 @@ func (n *Node) appendEntry(s *shard, epoch uint32, data []byte, client any) uint
 
 func (l *link) lagging() bool { return l.feed.request != 0 && l.feed.sent < l.shard.log.last.Index }
 
+func (l *link) unsent() uint64 { return l.shard.log.last.Index - l.feed.sent }
+
 // blocking reports whether commits wait for the peer.
 func (l *link) blocking() bool { return l.member || l.awaited }
 
 func (l *link) fetchable() bool {
 	inFlight := l.peer.out.inFlight()
-	return l.lagging() && !l.shard.heldBack() && (inFlight < catchUpWindow || (inFlight < liveWindow && l.blocking()))
+	return l.lagging() && !l.shard.heldBack() && (inFlight < l.peer.window || (inFlight < liveWindow && l.blocking()))
 }
 
 // heldBack reports whether a shard's next task waits for its last, so that the log on disk stays behind ours.
@@ -147,6 +150,8 @@ func (n *Node) TakeWork() *Work {
 		l.listed = l.lagging()
 		return !l.listed
 	})
+	// The furthest behind go first. A shard that got nothing would hear of no commit, and its copy could not shorten the learner's log.
+	slices.SortStableFunc(n.behind, func(a, b *link) int { return cmp.Compare(b.unsent(), a.unsent()) })
 	for _, blocking := range [...]bool{true, false} {
 		for _, l := range n.behind {
 			s := l.shard
@@ -187,10 +192,8 @@ func (n *Node) Finish(w *Work) {
 	for i := range w.Fetches {
 		n.finishFetch(&w.Fetches[i])
 	}
-	was := n.replaying
-	n.replaying = slices.ContainsFunc(n.queued, func(s *shard) bool { return !s.member && s.pull.streaming && s.task.After.Index < s.pull.target })
-	if was != n.replaying {
-		n.urgeAll()
+	if n.catchUp.behind {
+		n.measureBacklog()
 	}
 	n.reviewDirty()
 }
@@ -217,7 +220,7 @@ func (n *Node) finishTask(t *Task) {
 	}
 	s.applied = true
 	s.done = t.After.Index + uint64(len(t.Entries))
-	if !s.member && !n.outpaced(s) { // a slow disk gets no nearer to joining
+	if !s.member && (n.catchUp.behind || !n.outpaced(s)) { // a slow disk gets no nearer to joining
 		n.replayed += int64(len(t.Entries))
 	}
 	if s.pull.streaming {

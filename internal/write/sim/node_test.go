@@ -27,7 +27,9 @@ type node struct {
 	hungUntil, lateUntil   time.Duration
 	fullUntil              time.Duration
 	perCopied              time.Duration // that a copy takes for each entry that the node lacks
+	perPrepare             time.Duration // that it takes to get ready to lead a shard
 	keptRecords            int           // that trimming spares, for peers
+	catchUpWindow          uint64        // of its next process, or 0
 }
 
 func (n *node) member() cluster.Member {
@@ -53,6 +55,8 @@ type process struct {
 	permits   []*replica.Permit
 
 	lost, stillUntil time.Duration // how long its clock has stood still, and until when
+
+	preparedAt map[cluster.ShardID]time.Duration
 
 	proposing bool
 	reads     []read // that wait to be confirmed
@@ -81,7 +85,8 @@ func (n *node) start() {
 	p := &process{
 		node: n, born: w.now, logs: make([]shardLog, shards), stores: slices.Clone(n.disk.checkpoints),
 		open: make([]bool, shards), damaged: make([]bool, shards), forfeited: make([]bool, shards), permits: make([]*replica.Permit, shards),
-		deferrals: make([]deferral, shards),
+		deferrals:  make([]deferral, shards),
+		preparedAt: map[cluster.ShardID]time.Duration{},
 	}
 	n.proc, n.pausedUntil = p, 0
 	var found []replica.Found
@@ -97,7 +102,7 @@ func (n *node) start() {
 	if w.bugs.trustRestarted {
 		source = &sameTokens{source, uint64(n.index+1) << 40}
 	}
-	p.core = replica.New(replica.Config{ID: n.id, Env: p, Rand: rand.New(source), Found: found, Seals: n.disk.seals})
+	p.core = replica.New(replica.Config{ID: n.id, Env: p, Rand: rand.New(source), Found: found, Seals: n.disk.seals, CatchUpWindow: n.catchUpWindow})
 	m := w.maps[n.disk.mapVersion]
 	p.after(0, func() { p.setMap(m) })
 	p.after(w.between(0, replica.TickEvery), p.tick)
@@ -386,6 +391,17 @@ func (p *process) Refresh() {
 		m := q.m
 		p.w.transmit(q.index, p.index, func() { p.enter(func() { p.setMap(m) }) })
 	}
+}
+
+func (p *process) Prepare(id cluster.ShardID) {
+	if _, begun := p.preparedAt[id]; !begun {
+		p.preparedAt[id] = p.w.now + p.perPrepare
+	}
+}
+
+func (p *process) Prepared(id cluster.ShardID) bool {
+	at, begun := p.preparedAt[id]
+	return p.perPrepare == 0 || (begun && p.w.now >= at)
 }
 
 func (p *process) Copy(id cluster.ShardID, from cluster.ID) {
