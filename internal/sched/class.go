@@ -20,7 +20,8 @@ const (
 	Fresh                    // a first load, an ad hoc query or a look-up
 	Upkeep                   // keeping summaries current
 	WarmUp                   // filling new summaries
-	Repair                   // replay, copies, and summaries that another replica answers for meanwhile
+	Repair                   // copies, and summaries that another replica answers for meanwhile
+	CatchUp                  // entries of a shard that others serve. It must outrun the writes, so unlike Repair it never rests
 	classes
 
 	Queries = Upkeep
@@ -39,6 +40,7 @@ var traits = [classes]struct {
 	Upkeep:      {"upkeep", 8, 200 * time.Microsecond},
 	WarmUp:      {"warm_up", 1, 200 * time.Microsecond},
 	Repair:      {"repair", 8, 400 * time.Microsecond},
+	CatchUp:     {"catch_up", 32, 800 * time.Microsecond},
 }
 
 func (c Class) String() string { return traits[c].name }

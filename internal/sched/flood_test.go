@@ -322,9 +322,9 @@ func TestClassesShareByWeightAndNoneStarves(t *testing.T) {
 			}
 		}
 		all.Wait()
-		weights := [classes]float64{Established: 128, Rule: 128, Fresh: 16, Upkeep: 64, WarmUp: 140, Repair: 8} // Queries have a backlog.
+		weights := [classes]float64{Established: 128, Rule: 128, Fresh: 16, Upkeep: 64, WarmUp: 140, Repair: 8, CatchUp: 32} // Queries have a backlog.
 		for class, weight := range weights {
-			require.InEpsilon(t, 10*weight/484, c.queues[class].worked.Seconds(), 0.05, Class(class).String())
+			require.InEpsilon(t, 10*weight/516, c.queues[class].worked.Seconds(), 0.05, Class(class).String())
 		}
 	})
 }

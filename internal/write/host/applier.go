@@ -23,8 +23,8 @@ const (
 type applier struct {
 	h     *Host
 	check *time.Timer // runs inspect
-	// reopening has the turns at opening a shard again.
-	reopening chan struct{}
+	// These have the turns at opening a shard again, and at entries that have committed without this node.
+	reopening, catchingUp chan struct{}
 
 	mu       sync.Mutex
 	awaited  jobQueue // tasks, which a write or a peer waits for
@@ -68,6 +68,7 @@ func (q *jobQueue) pop() job {
 func (a *applier) init(h *Host) {
 	a.h = h
 	a.reopening = make(chan struct{}, opensAtOnce)
+	a.catchingUp = make(chan struct{}, runtime.GOMAXPROCS(0)+spareWorkers)
 	a.check = time.AfterFunc(time.Hour, a.inspect)
 	a.check.Stop()
 }
@@ -89,9 +90,12 @@ func (a *applier) begin(tasks []replica.Task) {
 		}
 		t.Late = true
 		j.task = t
-		if slices.ContainsFunc(t.Entries, removes) {
-			a.setAside(j, h.removing)
-		} else {
+		switch {
+		case slices.ContainsFunc(t.Entries, removes):
+			a.setAside(j, h.removing, h.applyTask)
+		case t.Missed && goesOnWithout(h.cfg.Control.Map(), t.Shard, h.cfg.ID):
+			a.setAside(j, a.catchingUp, h.applyMissed)
+		default:
 			a.pushLocked(&a.awaited, j)
 		}
 	}
@@ -162,7 +166,7 @@ func (a *applier) work() {
 		case j.task == nil:
 			a.h.catchUp(j.slot)
 		case mustReopen(j):
-			a.setAside(j, a.reopening)
+			a.setAside(j, a.reopening, a.h.applyTask)
 			done = job{}
 		default:
 			a.h.applyTask(j.task)
@@ -232,11 +236,11 @@ func mustReopen(j job) bool {
 	return sh != nil && sh.Position().Index > j.task.After.Index
 }
 
-// setAside gives a task that waits for the disk a goroutine of its own, which takes one of some turns.
-func (a *applier) setAside(j job, turns chan struct{}) {
+// setAside gives a task that waits for the disk or for spare cores a goroutine of its own, which takes one of some turns.
+func (a *applier) setAside(j job, turns chan struct{}, apply func(*replica.Task)) {
 	a.h.running.Go(func() {
 		turns <- struct{}{}
-		a.h.applyTask(j.task)
+		apply(j.task)
 		<-turns
 		a.mu.Lock()
 		a.endLocked(j)

@@ -113,7 +113,7 @@ func (h *Host) applyAfter(s *slot, sh *store.Shard, after cluster.Position, entr
 	if err := h.replay(s.id, sh, after, func() {}); err != nil {
 		return err
 	}
-	return h.applyEntries(s, sh, entries)
+	return h.applyEntries(s, sh, entries, func() {})
 }
 
 // errInterrupted stands for a panic, which a read's handler survives.

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
 	"harborline.example/tidemark/internal/write/wal"
@@ -118,7 +119,18 @@ func (h *Host) drop(tasks []replica.Task) {
 	}
 }
 
-func (h *Host) applyTask(t *replica.Task) {
+func (h *Host) applyTask(t *replica.Task) { h.applyPausing(t, func() {}) }
+
+// applyMissed applies a task that no write waits for, on the cores that queries leave.
+func (h *Host) applyMissed(t *replica.Task) {
+	worker := h.cfg.Cores.Begin(sched.CatchUp)
+	defer worker.End()
+	_ = worker.Wait(h.ctx) // These fail only once the host has closed.
+	h.applyPausing(t, func() { _ = worker.Pause(h.ctx) })
+}
+
+// applyPausing calls pause before each entry.
+func (h *Host) applyPausing(t *replica.Task, pause func()) {
 	s := h.slots.get(t.Shard)
 	h.catchUp(s)
 	if t.Drop && len(t.Entries) == 0 {
@@ -130,7 +142,7 @@ func (h *Host) applyTask(t *replica.Task) {
 	}
 	sh, err := h.bringTo(s, t.After)
 	if err == nil {
-		err = h.applyEntries(s, sh, t.Entries)
+		err = h.applyEntries(s, sh, t.Entries, pause)
 	}
 	t.Failed = err != nil
 	if errors.Is(err, store.ErrDisk) {
@@ -140,11 +152,12 @@ func (h *Host) applyTask(t *replica.Task) {
 	}
 }
 
-func (h *Host) applyEntries(s *slot, sh *store.Shard, entries []replica.Entry) (err error) {
+func (h *Host) applyEntries(s *slot, sh *store.Shard, entries []replica.Entry, pause func()) (err error) {
 	if s.permit.Load() != nil && !s.counter.isCurrent.Load() {
 		s.counter.isCurrent.Store(true)
 	}
 	for i := 0; err == nil && i < len(entries); i++ {
+		pause()
 		e := &entries[i]
 		if w, ok := e.Client.(*pending); ok {
 			w.pos = e.Pos

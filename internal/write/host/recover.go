@@ -172,7 +172,7 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 			return fmt.Errorf("shard %d: %w", s.id, err)
 		}
 	}
-	worker := h.cfg.Cores.Begin(sched.Repair)
+	worker := h.cfg.Cores.Begin(sched.CatchUp)
 	defer worker.End()
 	err = h.replay(s.id, sh, f.Log.At(f.Commit), func() {
 		if goesOnWithout(h.cfg.Control.Map(), s.id, h.cfg.ID) {
