@@ -12,7 +12,7 @@ import (
 
 const (
 	// historyRequests are in flight at once: enough to cover a receiver that acknowledges a few times a second.
-	historyRequests = 96
+	historyRequests = 288
 	// caughtUp is the backlog, in milliseconds, that is left for Live.
 	caughtUp = 2 * world.Interval
 )
