@@ -137,6 +137,21 @@ func TestNoCellGoesToANodeWithoutRoomOrAShardThatIsShort(t *testing.T) {
 	require.ErrorContains(t, w.widen(f, policy.Ordered(f, "huge", 0)), "nodes with room")
 }
 
+func TestAnEvenlyFullFleetWidensAMetricWhileItsNodesStaySafe(t *testing.T) {
+	widenAt := func(percent int64) error {
+		w := newWorld(t, placement.Default(), 12)
+		w.addSource("huge", "state", "exporter", 100_000, 0)
+		f := w.fleet()
+		for id := range f.Capacities {
+			held := map[cluster.ShardID]cluster.Size{0: {Series: percent * 10_000}}
+			f.Capacities[id] = cluster.Capacity{MaxSeries: 1_000_000, Shards: held, FreeBytes: 1 << 40}
+		}
+		return w.widen(f, policy.Ordered(f, "huge", 0))
+	}
+	require.NoError(t, widenAt(75))
+	require.ErrorContains(t, widenAt(84), "under 85% of the series limit")
+}
+
 func TestAnOperatorGetsTheShardsAskedFor(t *testing.T) {
 	w := newWorld(t, placement.Layout{Shards: 64, Spread: 8, Bundled: true}, 6)
 	w.addFleet(50_000, 0)

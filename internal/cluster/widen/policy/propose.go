@@ -14,6 +14,9 @@ const (
 	// No node is given a cell that takes it past roomyPercent of its series limit. So a metric that grows without end is stopped
 	// by the limit of the nodes that it has, and does not fill all the others.
 	roomyPercent = 60
+	// In a fleet that is evenly fuller than that, no metric could move at all. So the bound is at least the fleet's own fill and
+	// secondCopyPercent, which a large metric needs while it has two copies, up to cluster.SafePercent.
+	secondCopyPercent = 20
 	// Nor is a metric widened by itself once it takes over mostFleetPercent of all nodes' limits.
 	mostFleetPercent = 30
 	// An automatic move must take the metric's largest part down to gainPercent of what it is.
@@ -90,6 +93,19 @@ func (f *Fleet) isRunaway(series int64) bool {
 	return limits > 0 && 100*series*int64(f.Map.Copies) > mostFleetPercent*limits
 }
 
+// percentFull returns the share of their series limits that three quarters of the nodes have reached. A runaway on a few does not raise it.
+func (f *Fleet) percentFull() int64 {
+	var fills []int64
+	for _, c := range f.Capacities {
+		fills = append(fills, 100*newHolder(c).held.Series/max(c.MaxSeries, 1))
+	}
+	if len(fills) == 0 {
+		return 0
+	}
+	slices.Sort(fills)
+	return fills[len(fills)/4]
+}
+
 // A placer finds a shard for each cell, the fullest cell first.
 type placer struct {
 	*Fleet
@@ -97,6 +113,7 @@ type placer struct {
 	arriving       []cluster.Size // by shard
 	nodes          map[cluster.ID]*holder
 	bytesPerSeries float64
+	roomPercent    int64 // of a node's series limit, which no cell may take it past
 }
 
 // A holder is a node as it will be after the move.
@@ -118,6 +135,7 @@ func newHolder(c cluster.Capacity) *holder {
 
 func newPlacer(f *Fleet, sources []cluster.ShardID, census Census) *placer {
 	p := &placer{Fleet: f, nodes: map[cluster.ID]*holder{}, bytesPerSeries: float64(census.Bytes) / float64(census.Series())}
+	p.roomPercent = min(max(f.percentFull()+secondCopyPercent, roomyPercent), cluster.SafePercent)
 	// The nodes' reports may have some of these already. To count those twice only sends a cell elsewhere.
 	p.arriving = make([]cluster.Size, len(f.Map.Shards))
 	for _, c := range f.Arriving {
@@ -165,7 +183,7 @@ func (p *placer) place(cells []int64) ([]cluster.ShardID, error) {
 		i := p.best(size)
 		if i < 0 {
 			return nil, fault.Refused("only %d of the %d shards that it needs are in sync on nodes with room, which is under %d%% of the series limit and %d%% of the disk",
-				placed, len(cells), roomyPercent, cluster.SafePercent)
+				placed, len(cells), p.roomPercent, cluster.SafePercent)
 		}
 		targets[cell] = p.free[i]
 		p.free = slices.Delete(p.free, i, i+1)
@@ -192,7 +210,7 @@ func (p *placer) best(size cluster.Size) int {
 		for _, node := range replicas {
 			n := p.nodes[node]
 			cost += n.load + n.cells
-			hasRoom = hasRoom && n.hasRoom(size)
+			hasRoom = hasRoom && n.hasRoom(size, p.roomPercent)
 		}
 		if slices.Contains(news[:], id) && p.Map.Large() {
 			cost += lastChoice
@@ -204,7 +222,7 @@ func (p *placer) best(size cluster.Size) int {
 	return best
 }
 
-func (n *holder) hasRoom(size cluster.Size) bool {
+func (n *holder) hasRoom(size cluster.Size, seriesPercent int64) bool {
 	after := n.held.Plus(size)
-	return 100*after.Series <= roomyPercent*n.limit.Series && 100*after.Bytes <= cluster.SafePercent*n.limit.Bytes
+	return 100*after.Series <= seriesPercent*n.limit.Series && 100*after.Bytes <= cluster.SafePercent*n.limit.Bytes
 }
