@@ -10,8 +10,12 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
-// listTimeout is how long the nodes have to list the metrics that an outage hits.
-const listTimeout = 3 * time.Second
+const (
+	// listTimeout is how long the nodes have to list the metrics that an outage hits.
+	listTimeout = 3 * time.Second
+	// secondProbeTimeout is how long shards have to answer if no dead node explains their silence.
+	secondProbeTimeout = 3 * time.Second
+)
 
 // outage finds out which shards fail, by asking them. It returns nil if none does.
 func (h *health) outage(ctx context.Context, st *controlapi.ClusterStatus) *controlapi.Outage {
@@ -30,7 +34,11 @@ func (h *health) outage(ctx context.Context, st *controlapi.ClusterStatus) *cont
 		}
 	}
 	// A node that only the leader misses still serves its shards, and must not be named.
-	o := outageOf(h.agent.Map(), unreadable, h.silentAmong(ctx, down))
+	o := confirmedOutage(h.agent.Map(), unreadable, h.silentAmong(ctx, down), func() []cluster.ShardID {
+		ctx, cancel := context.WithTimeout(ctx, secondProbeTimeout)
+		defer cancel()
+		return h.engine.Unreadable(ctx, h.agent.Map())
+	})
 	if o != nil && len(o.Shards) < len(st.Shards) {
 		for _, names := range controlapi.CallAll[[]string](ctx, h.process.Pool, up, controlapi.MetricsMethod, o.Shards, listTimeout) {
 			o.Metrics = append(o.Metrics, names...)
@@ -39,6 +47,18 @@ func (h *health) outage(ctx context.Context, st *controlapi.ClusterStatus) *cont
 		o.Metrics = slices.Compact(o.Metrics)
 	}
 	return o
+}
+
+// confirmedOutage calls shards down only if they wait for a dead node, or also miss a second probe. A node answers for all its
+// shards at once, so one machine that stalls for a second makes hundreds of its peers' shards miss the first.
+func confirmedOutage(m *cluster.Map, unreadable []cluster.ShardID, dead map[cluster.ID]bool, probe func() []cluster.ShardID) *controlapi.Outage {
+	o := outageOf(m, unreadable, dead)
+	if len(unreadable) == 0 || len(o.Missing) > 0 {
+		return o
+	}
+	again := probe()
+	twice := slices.DeleteFunc(again, func(id cluster.ShardID) bool { return !slices.Contains(unreadable, id) })
+	return outageOf(m, twice, dead)
 }
 
 // outageOf returns the shards that answer no reads or take no writes, and the nodes that they wait for. It returns nil if there are none.
