@@ -48,6 +48,5 @@ down to 1.8 to 2.3, on 30 to 90 nodes. That is without readers, which begin at 1
 ## What may stop a real run
 
 - A metric that gains over six million series on one shard at once, as when a whole estate is pointed at a cluster that three nodes founded. Its move then waits for good. One core copies a source, and dividing its keys among several would lift that.
-- No cell goes to a node that is past 60% of its series limit. On 60 nodes all are past it, so nothing can be widened there.
 - A selector asks 31 to 42 shards on about 30 nodes, and waits for the slowest.
 - `status`, `cardinality`, the bucket, a rolling restart and fleet-wide queries were not looked at. The leader was not run under mock nodes, since it took 0.4 cores for 1,000 real ones.
