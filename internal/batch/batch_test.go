@@ -108,7 +108,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(siblingsHistory(3, 4))
 	f.Add([]byte{version, kindFloats, 6, 0xc0 | 58, 10, 6, 2, 0xf4, 3})
 	f.Add([]byte{version, kindKeyedFloats, 6, 17, 1, 2, 3, 4, 44})
-	f.Add((&Upkeep{1, true, 2, []Ending{{3, 4}}, []Ending{{5, 6}}, Listed}).Append(nil))
+	f.Add((&Upkeep{1, true, 2, SlotRange{7, 9}, []Ending{{3, 4}}, []Ending{{5, 6}}, Listed}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var relay, again Relay
 		if relay.Decode(data) == nil {

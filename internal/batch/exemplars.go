@@ -62,6 +62,11 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 			if b != nil {
 				b.Horizon = horizon
 			}
+		case f == sectionSweptPart:
+			part := readSlotRange(r)
+			if b != nil && b.Upkeep != nil {
+				b.Upkeep.Part = part
+			}
 		case f == sectionEvidence:
 			evidence := r.Rest()
 			if b != nil {

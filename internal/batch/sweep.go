@@ -14,6 +14,8 @@ type Upkeep struct {
 	// Sweep, if it is one more than the shard's sweeps so far, makes the entry the next of them. So however many
 	// primaries find a sweep due, it counts once.
 	Sweep uint64
+	// Part, from level 3, limits the sweep to some slots. The part from slot 0 counts as the sweep. A later one has that sweep's number.
+	Part SlotRange
 	// Ended are series that retire at once.
 	Ended []Ending
 	// Releases are series whose writer, a replica of a pair, is overdue. What a standby holds up to Newest is stored.
@@ -21,6 +23,22 @@ type Upkeep struct {
 	// Listing is a stage that the shard has reached from this entry on.
 	Listing Listing
 }
+
+// SlotRange is the slots from First up to End, which it leaves out. The zero value stands for all.
+type SlotRange struct{ First, End uint32 }
+
+const sectionSweptPart wire.Field = 820
+
+func (s SlotRange) append(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.First)), uint64(s.End))
+}
+
+func readSlotRange(r *wire.Reader) SlotRange {
+	return SlotRange{uint32(r.Uvarint()), uint32(r.Uvarint())}
+}
+
+// IsUpkeep reports whether entry holds an Upkeep.
+func IsUpkeep(entry []byte) bool { return len(entry) > 1 && entry[1] == kindUpkeep }
 
 // Listing says whether gateways may list a shard's pods, and so depend on news of its new series. It never goes back.
 type Listing uint8
@@ -49,7 +67,11 @@ func (u *Upkeep) Append(dst []byte) []byte {
 	if u.Rewind {
 		last |= rewindBit
 	}
-	return append(appendList(appendList(dst, u.Ended, appendEnding), u.Releases, appendEnding), last)
+	dst = append(appendList(appendList(dst, u.Ended, appendEnding), u.Releases, appendEnding), last)
+	if u.Part == (SlotRange{}) {
+		return dst
+	}
+	return sectionSweptPart.Append(dst, u.Part.append)
 }
 
 func readUpkeep(r *wire.Reader) *Upkeep {

@@ -59,11 +59,11 @@ func (sel *Selection) classify(m *index.Metric, view *index.View, src index.Sour
 		return
 	}
 	if sel.classes.without {
-		names = slices.DeleteFunc(m.Names(src), func(name string) bool { return !sel.classes.needs(name) })
+		names = slices.DeleteFunc(m.Names(src, &sel.trials), func(name string) bool { return !sel.classes.needs(name) })
 	} else if typed {
 		names = sel.classes.names
 	}
-	sel.classes.last += m.Classify(view, names, src, sel.classes.last+1, math.MaxInt32)
+	sel.classes.last += m.Classify(view, names, src, &sel.trials, sel.classes.last+1, math.MaxInt32)
 }
 
 // recentClasses has the labels of some classes of live series.

@@ -136,16 +136,21 @@ func (sh *Shard) appendLiveBirths(dst []Event, name string, births uint64) []Eve
 		metrics = metrics[i : i+1]
 	}
 	for _, m := range metrics {
-		isNew := func(i int) bool { return l.birthAt(m.Slots[i]) > births }
-		if !isNew(len(m.Slots) - 1) {
-			continue
-		}
-		for _, slot := range m.Slots[sort.Search(len(m.Slots), isNew):] {
+		for _, slot := range l.bornAfter(m, births) {
 			s := l.heldAt(slot)
 			dst = append(dst, s.beginning(l.handle(slot), sh.laneOf(s.series), l.birthAt(slot)))
 		}
 	}
 	return dst
+}
+
+// bornAfter returns the slots of a metric's series that came after so many births.
+func (l *liveSet) bornAfter(m *metric, births uint64) []uint32 {
+	isNew := func(i int) bool { return l.birthAt(m.Slots[i]) > births }
+	if !isNew(len(m.Slots) - 1) {
+		return nil
+	}
+	return m.Slots[sort.Search(len(m.Slots), isNew):]
 }
 
 func (s held) beginning(handle Series, at Lane, birth uint64) Event {

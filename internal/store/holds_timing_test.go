@@ -79,9 +79,13 @@ func (s *largeShard) replace(oneIn, first int) {
 }
 
 func (s *largeShard) sweep() {
-	began := time.Now()
-	s.Sweep(math.MinInt64)
-	s.waits = append(s.waits, time.Since(began))
+	u := batch.Upkeep{Floor: math.MinInt64, Sweep: s.Sweeps() + 1}
+	for u.Part.End != math.MaxUint32 {
+		u.Part = s.NextPart(u.Part.End)
+		began := time.Now()
+		s.Entry(u.Append(nil))
+		s.waits = append(s.waits, time.Since(began))
+	}
 }
 
 // beside applies an empty entry each millisecond while some work runs.

@@ -38,6 +38,15 @@ func (src *liveSource) AppendNames(dst []byte, base uint32) []byte {
 	return src.live.pool.AppendNames(dst, base)
 }
 
+// readingIndexes runs one step of building an index. Other readers add to those of limbo under their shared lock.
+func (sh *Shard) readingIndexes(step func()) {
+	sh.reading(func() {
+		sh.limboIndexes.build.Lock()
+		defer sh.limboIndexes.build.Unlock()
+		step()
+	})
+}
+
 // matches reports whether every matcher accepts a live series.
 func (st *state) matches(slot uint32, ms []*labels.Matcher) bool {
 	return index.MatchesRef(st.indexSource(), st.live.labelsAt(slot), ms)

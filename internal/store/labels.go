@@ -137,8 +137,8 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 	if _, sieved := sh.divide(ms); len(sieved) > 0 || len(slivers) > 0 {
 		return sh.listEach(l, ms, mint, maxt, slivers)
 	}
-	l.trials = index.Trials{Work: l.trials.Work}
-	for range maxAttempts {
+	l.trials = index.Trials{Work: l.trials.Work, Reading: sh.readingIndexes}
+	for attempt := 0; attempt-l.trials.Built() < maxAttempts; attempt++ {
 		err := l.pause()
 		for err == nil && !l.trials.Run(func() bool { return true }) {
 			err = l.pause()
@@ -192,7 +192,7 @@ func (sh *Shard) listLive(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
 		}
 		return
 	}
-	sh.eachIndex(ms, func(m *metric, rest []*labels.Matcher) {
+	sh.eachIndex(ms, &l.trials, func(m *metric, rest []*labels.Matcher) {
 		l.addIndex(&m.Metric, sh.indexSource(), rest, func(strip head.StripID, lanes lane.Mask) bool {
 			for i := range lanes.All() {
 				if overlaps(sh.arena.Slot(strip.Number, i)) {

@@ -143,13 +143,14 @@ func (sel *Selection) prepare() error {
 		var sieved []*labels.Matcher
 		sel.ms, sieved = sel.sh.divide(sel.ms)
 		sel.addToSieve(sieved)
+		sel.trials.Reading = sel.sh.readingIndexes
 	}
 	for !sel.begun {
 		if !sel.trials.Run(sel.sliceOver) {
 			return ErrUnfinished
 		}
 		sel.attempts++
-		isLast := sel.attempts == maxAttempts
+		isLast := sel.attempts-sel.trials.Built() == maxAttempts
 		if isLast {
 			sel.addToSieve(sel.ms)
 		}

@@ -28,10 +28,13 @@ const (
 	fewStrips = 256
 	// fewMetrics are quicker to go through by their names.
 	fewMetrics = 32
+	// stripsStep series take a few milliseconds to index.
+	stripsStep = 16 << 10
 )
 
 // nameless has those indexes by tenant. Readers share the shard's lock, and the first after a write brings them up to date.
 type nameless struct {
+	ahead    sync.Mutex // held by buildStripsAhead; taken before Shard.mu
 	build    sync.Mutex
 	byTenant map[tenant.ID]*tenantIndexes
 }
@@ -69,6 +72,13 @@ func (n *nameless) add(metric string, slot uint32) {
 // dropWide is for when series have retired, or their labels have moved.
 func (n *nameless) dropWide() {
 	for _, x := range n.byTenant {
+		x.dropWide()
+	}
+}
+
+func (x *tenantIndexes) dropWide() {
+	if x.all != nil {
+		x.all.Clear() // A reader may be indexing its slots, some of which are free by now.
 		x.all = nil
 	}
 }
@@ -80,16 +90,13 @@ func (sh *Shard) ageIndexes() {
 		m.Age()
 	}
 	for id, x := range sh.nameless.byTenant {
-		x.all = nil
+		x.dropWide()
 		for i := range x.keys {
 			x.keys[i].idle++
 			x.keys[i].Purge(sh.indexSource())
 		}
 		x.keys = slices.DeleteFunc(x.keys, func(k keyIndex) bool { return k.idle >= namelessSweeps })
-		x.series = 0
-		for _, m := range sh.live.metricsOf(id) {
-			x.series += len(m.Slots)
-		}
+		x.series = sh.countSeriesOf(id)
 		if len(x.keys) == 0 || len(x.fresh) >= x.series {
 			delete(sh.nameless.byTenant, id)
 		}
@@ -98,7 +105,7 @@ func (sh *Shard) ageIndexes() {
 
 // eachIndex visits indexes that together hold every series that can match, and gives the matchers that are left to test.
 // The caller holds mu.
-func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
+func (sh *Shard) eachIndex(ms []*labels.Matcher, ts *index.Trials, visit func(m *metric, rest []*labels.Matcher)) {
 	_, rest, isBounded := cutBoundary(ms)
 	hasName := slices.ContainsFunc(rest, onName)
 	if hasName && (!isBounded || len(sh.live.metrics) <= fewMetrics || slices.ContainsFunc(rest, listsNames)) {
@@ -106,8 +113,9 @@ func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*l
 		return
 	}
 	for _, id := range sh.tenantsOf(ms) {
-		few, isNarrow := sh.narrowIndex(id, rest)
+		few, isNarrow := sh.narrowIndex(id, rest, ts)
 		switch {
+		case ts.Pending():
 		case isNarrow && few == nil:
 		case isNarrow:
 			visit(few, rest)
@@ -177,23 +185,78 @@ func (x *tenantIndexes) find(key index.Key) int {
 	return slices.IndexFunc(x.keys, func(k keyIndex) bool { return k.Key == key })
 }
 
-// stripsByLocked returns the index of a key, which it builds if there is none. The caller holds mu and nameless.build.
-func (sh *Shard) stripsByLocked(x *tenantIndexes, key index.Key) *index.Strips {
+// stripsByLocked returns the index of a key, which it builds if there is none. If that is much work it leaves it to ts, and returns
+// nil. The caller holds mu and nameless.build.
+func (sh *Shard) stripsByLocked(x *tenantIndexes, key index.Key, ts *index.Trials) *index.Strips {
 	var strips *index.Strips
 	if i := x.find(key); i >= 0 {
 		strips = x.keys[i].Strips
 		x.keys = slices.Delete(x.keys, i, i+1)
+	} else if sh.countSeriesOf(x.id) > stripsStep && ts.MayPostpone() {
+		ts.Postpone(func() { sh.buildStripsAhead(x.id, key) })
+		return nil
 	} else {
 		strips = index.NewStrips(key, sh.store.labelSeed)
 		slots := sh.slotsOf(x.id)
 		strips.Add(slots, sh.indexSource())
 		x.series = len(slots)
 	}
+	x.keep(strips)
+	return strips
+}
+
+func (x *tenantIndexes) keep(strips *index.Strips) {
 	if len(x.keys) == namelessKeys {
 		x.keys = slices.Delete(x.keys, 0, 1)
 	}
 	x.keys = append(x.keys, keyIndex{Strips: strips})
-	return strips
+}
+
+// buildStripsAhead builds the index of a key in steps, between which writes go on.
+func (sh *Shard) buildStripsAhead(id tenant.ID, key index.Key) {
+	sh.nameless.ahead.Lock()
+	defer sh.nameless.ahead.Unlock()
+	withIndexes := func(f func(*tenantIndexes)) {
+		sh.reading(func() {
+			sh.nameless.build.Lock()
+			defer sh.nameless.build.Unlock()
+			if x := sh.indexesOfLocked(id); x.find(key) < 0 {
+				f(x)
+			}
+		})
+	}
+	var (
+		slots  []uint32
+		births uint64
+	)
+	withIndexes(func(*tenantIndexes) {
+		slots = sh.slotsOf(id)
+		births = sh.births
+	})
+	if slots == nil {
+		return
+	}
+	strips := index.NewStrips(key, sh.store.labelSeed)
+	for some := range slices.Chunk(slots, stripsStep) {
+		sh.reading(func() {
+			strips.Gather(slices.DeleteFunc(some, func(slot uint32) bool { return !sh.isSeriesOf(id, slot) }), sh.indexSource())
+		})
+	}
+	strips.Merge()
+	withIndexes(func(x *tenantIndexes) {
+		for _, m := range sh.live.metricsOf(id) {
+			strips.Add(sh.live.bornAfter(m, births), sh.indexSource())
+		}
+		x.series = sh.countSeriesOf(id)
+		x.keep(strips)
+	})
+}
+
+func (sh *Shard) countSeriesOf(id tenant.ID) (n int) {
+	for _, m := range sh.live.metricsOf(id) {
+		n += len(m.Slots)
+	}
+	return n
 }
 
 func (sh *Shard) slotsOf(id tenant.ID) []uint32 {
@@ -206,8 +269,8 @@ func (sh *Shard) slotsOf(id tenant.ID) []uint32 {
 
 // narrowIndex returns an index of a few series, among which are all of a tenant's that match, or nil if none does. It returns false
 // if no matcher leaves only a few. The caller holds mu.
-func (sh *Shard) narrowIndex(id tenant.ID, ms []*labels.Matcher) (_ *metric, ok bool) {
-	strips, ok := sh.narrowStrips(id, ms)
+func (sh *Shard) narrowIndex(id tenant.ID, ms []*labels.Matcher, ts *index.Trials) (_ *metric, ok bool) {
+	strips, ok := sh.narrowStrips(id, ms, ts)
 	var slots []uint32
 	for _, strip := range strips {
 		for i := range sh.arena.Live(strip).All() {
@@ -217,11 +280,11 @@ func (sh *Shard) narrowIndex(id tenant.ID, ms []*labels.Matcher) (_ *metric, ok 
 	if len(slots) == 0 {
 		return nil, ok
 	}
-	return &metric{Metric: index.Metric{Slots: slots}, typed: true}, true
+	return &metric{Metric: index.Metric{Slots: slots, Fleeting: true}, typed: true}, true
 }
 
 // narrowStrips returns the strips that the narrowest of some matchers leaves. It asks the indexes that exist before it builds one.
-func (sh *Shard) narrowStrips(id tenant.ID, ms []*labels.Matcher) (best []head.StripID, ok bool) {
+func (sh *Shard) narrowStrips(id tenant.ID, ms []*labels.Matcher, ts *index.Trials) (best []head.StripID, ok bool) {
 	sh.nameless.build.Lock()
 	defer sh.nameless.build.Unlock()
 	x := sh.indexesOfLocked(id)
@@ -239,7 +302,10 @@ func (sh *Shard) narrowStrips(id tenant.ID, ms []*labels.Matcher) (best []head.S
 		if ok && (len(best) == 0 || (len(best) <= fewStrips && k >= len(indexed))) {
 			break
 		}
-		strips := sh.stripsByLocked(x, index.Key{Label: m.Name})
+		strips := sh.stripsByLocked(x, index.Key{Label: m.Name}, ts)
+		if strips == nil {
+			return nil, false
+		}
 		limit := fewStrips + x.series/32
 		if ok {
 			limit = len(best)
@@ -268,8 +334,11 @@ func (sh *Shard) listTenant(l *Listing, id tenant.ID, wanted func(slot uint32) b
 	strips := func() *index.Strips {
 		sh.nameless.build.Lock()
 		defer sh.nameless.build.Unlock()
-		return sh.stripsByLocked(sh.indexesOfLocked(id), l.key)
+		return sh.stripsByLocked(sh.indexesOfLocked(id), l.key, &l.trials)
 	}()
+	if strips == nil {
+		return
+	}
 	strips.Distinct(&l.seen, sh.indexSource(), l.add, func(strip head.StripID, i int) (labelpool.Ref, bool) {
 		l.trials.Work++
 		slot := sh.arena.Slot(strip.Number, i)

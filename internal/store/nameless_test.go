@@ -5,9 +5,13 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
@@ -111,4 +115,46 @@ func TestALookUpCostsTheSameInAFleetTenTimesAsLarge(t *testing.T) {
 		return counts
 	}
 	require.Equal(t, work(newPodFleet(t, 200)), work(newPodFleet(t, 2000)))
+}
+
+func TestALargeShardIsIndexedInStepsWhileSeriesComeAndGo(t *testing.T) {
+	sh := storetest.New(t)
+	now, pods := time.Now().UnixMilli(), 0
+	add := func(n int) {
+		sh.Write(func(b *batch.Builder) {
+			for end := pods + n; pods < end; pods++ {
+				b.Float(b.Define(labels.FromStrings("__name__", "up", "pod", strconv.Itoa(pods), "team", strconv.Itoa(pods%100))), now, 1)
+			}
+		})
+	}
+	add(40_000)
+	sh.Sweep(math.MinInt64)
+	sh.Sweep(math.MinInt64)
+	add(40_000)
+	selectors := [][]*labels.Matcher{
+		{labels.MustNewMatcher(labels.MatchEqual, "team", "7")},
+		{labels.MustNewMatcher(labels.MatchRegexp, "team", "7|x.+")},
+		{labels.MustNewMatcher(labels.MatchEqual, "__name__", "up"), labels.MustNewMatcher(labels.MatchEqual, "team", "7")},
+	}
+	var readers sync.WaitGroup
+	selectAtLeast := func(want int) {
+		for _, ms := range selectors {
+			readers.Go(func() {
+				found, err := sh.Select(nil, ms, 0, now)
+				assert.NoError(t, err)
+				assert.GreaterOrEqual(t, len(found), want, ms)
+				assert.LessOrEqual(t, len(found), 850, ms)
+			})
+		}
+	}
+	selectAtLeast(800)
+	for i := range 50 {
+		add(100)
+		if i == 25 {
+			sh.Sweep(math.MinInt64) // which retires the first half
+		}
+	}
+	readers.Wait()
+	selectAtLeast(850)
+	readers.Wait()
 }

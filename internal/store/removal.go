@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/index"
 )
 
 // This file takes series out of a liveSet. Every write to the cluster waits for the slowest shard, and a sweep retires about one
@@ -13,6 +14,7 @@ import (
 // removal is what a liveSet has lost since the last tidy.
 type removal struct {
 	holes    []uint32 // indexes in series
+	slots    []uint32 // that those had
 	metrics  []uint32 // that have lost series, with repeats
 	earliest bool     // one of them had liveSet.earliest
 }
@@ -21,6 +23,7 @@ type removal struct {
 func (l *liveSet) remove(slot uint32) life {
 	s, r := l.lifeAt(slot), &l.removal
 	r.holes = append(r.holes, l.places[slot]-1)
+	r.slots = append(r.slots, slot)
 	if len(r.metrics) == 0 || r.metrics[len(r.metrics)-1] != s.metric {
 		r.metrics = append(r.metrics, s.metric)
 	}
@@ -37,10 +40,13 @@ func (l *liveSet) remove(slot uint32) life {
 func (l *liveSet) tidy(arena *head.Arena) {
 	r := l.removal
 	l.removal = removal{}
+	if len(r.slots) == 0 {
+		return
+	}
 	l.fillHoles(r.holes, arena)
 
-	gone := func(slot uint32) bool { return l.places[slot] == 0 }
-	l.writes.Unlist(gone)
+	gone := index.GoneSlots(r.slots)
+	l.writes.Unlist(gone.Has)
 	hasEmptyMetric := false
 	slices.Sort(r.metrics)
 	for _, i := range slices.Compact(r.metrics) {

@@ -256,7 +256,7 @@ func (sel *Selection) listMemory(mint int64) {
 	sel.live.text = sh.live.pool.Text
 	sel.live.since = sh.departures
 	if !sel.onlyRetired || sel.listedUntil != noSamples {
-		sh.eachIndex(sel.ms, sel.listLive)
+		sh.eachIndex(sel.ms, &sel.trials, sel.listLive)
 	}
 	if sel.onlyRetired {
 		sel.live.series = 0
@@ -273,6 +273,9 @@ func (sel *Selection) listLimbo() {
 		return
 	}
 	hits, series := x.Select(sel.picked.hits[:0], sel.ms, x, &sel.trials)
+	if sel.trials.Pending() {
+		return
+	}
 	view := x.View(x)
 	sel.classify(&x.Metric, &view, x, series, true)
 	sel.ready = slices.Grow(sel.ready, len(hits))

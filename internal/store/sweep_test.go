@@ -2,12 +2,15 @@ package store_test
 
 import (
 	"math"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -89,4 +92,41 @@ func TestReplicasThatDifferBelowTheFloorRetireTheSameSeries(t *testing.T) {
 		next = append(next, sh.Append(named("other"), 30, 1).Refs[0])
 	}
 	require.Equal(t, next[0], next[1])
+}
+
+func TestASweepInPartsRetiresWhatAWholeOneDoes(t *testing.T) {
+	const series = 3*store.RetiredAtOnce + 100
+	whole, parted := storetest.New(t), storetest.New(t)
+	write := func(at int64, isSent func(i int) bool) (refs [2][]batch.Ref) {
+		for k, sh := range []*storetest.Shard{whole, parted} {
+			refs[k] = sh.Write(func(b *batch.Builder) {
+				for i := range series {
+					if isSent(i) {
+						b.Float(b.Define(labels.FromStrings("__name__", "m", "pod", strconv.Itoa(i))), at, 1)
+					}
+				}
+			}).Refs
+		}
+		return refs
+	}
+	first := write(1, func(int) bool { return true })
+	for number := uint64(1); number <= 3; number++ {
+		write(1+int64(number), func(i int) bool { return i%5 == 0 })
+		whole.Entry((&batch.Upkeep{Sweep: number}).Append(nil))
+		for u := (batch.Upkeep{Sweep: number}); u.Part.End != math.MaxUint32; {
+			before := parted.Usage().Series
+			u.Part = parted.NextPart(u.Part.End)
+			parted.Entry(u.Append(nil))
+			require.LessOrEqual(t, before-parted.Usage().Series, int64(store.RetiredAtOnce))
+			parted.Reopen()
+		}
+		parted.Entry((&batch.Upkeep{Sweep: number - 1, Part: batch.SlotRange{First: 1, End: series}}).Append(nil)) // of a former primary
+		require.Equal(t, number, parted.Sweeps())
+		require.Equal(t, whole.Usage().Series, parted.Usage().Series)
+	}
+	require.EqualValues(t, (series+4)/5, parted.Usage().Series)
+	for i, ref := range write(9, func(int) bool { return true })[1] {
+		require.Equal(t, first[1][i].Slot(), ref.Slot())
+		require.Equal(t, i%5 == 0, ref == first[1][i], "only a series that has stayed keeps its ref")
+	}
 }

@@ -45,6 +45,7 @@ type column struct {
 	replaced []lane.Mask
 	lanes    postings
 	patterns int // that have been looked at
+	wasWhole bool
 }
 
 // postings has a code for each item of a list, and the items with each code as a chain from the last to the first.
@@ -79,37 +80,41 @@ func newColumn(key Key) *column {
 	return &column{key: key, dictionary: dictionary{seed: maphash.MakeSeed(), codes: make([]int32, 2)}}
 }
 
-// extend adds the rows and patterns that c lacks. It writes nothing if there are none.
-func (c *column) extend(t *table, src Source) {
+// extend adds up to so many of the rows and patterns that c lacks, and reports whether it has all. It writes nothing if it had.
+func (c *column) extend(t *table, src Source, most int) (isWhole bool) {
 	had := len(c.bases.items)
 	if had == len(t.rows) && c.patterns == t.count() {
-		return
+		return true
 	}
 	c.bases.items = grow(c.bases.items, len(t.rows)-had)
 	var scratch []byte
-	for _, r := range t.rows[had:] {
+	for _, r := range t.rows[had:][:min(most, len(t.rows)-had)] {
 		c.bases.add(c.intern(c.key.of(src, labelpool.Ref{Base: r.base}, &scratch)))
 	}
+	end := c.patterns + min(most, t.count()-c.patterns)
 	if !c.key.Names { // A variant has the names of its base.
-		c.addPatterns(t, src)
+		c.addPatterns(t, src, end)
 	}
-	c.patterns = t.count()
-	if had == 0 { // Most columns hardly grow again.
+	c.patterns = end
+	isWhole = len(c.bases.items) == len(t.rows) && end == t.count()
+	if isWhole && !c.wasWhole { // Most columns hardly grow again.
+		c.wasWhole = true
 		c.bytes = slices.Clone(c.bytes)
 		c.ends = slices.Clone(c.ends)
 	}
+	return isWhole
 }
 
 // inherited is the code of a variant that leaves the value of its base.
 const inherited = -1
 
-func (c *column) addPatterns(t *table, src Source) {
+func (c *column) addPatterns(t *table, src Source, end int) {
 	type known struct {
 		variant uint32
 		code    int32
 	}
 	var recent [256]known
-	for pattern := uint32(c.patterns); int(pattern) < t.count(); pattern++ {
+	for pattern := uint32(c.patterns); int(pattern) < end; pattern++ {
 		var (
 			codes    [lane.Count]int32
 			replaced lane.Mask

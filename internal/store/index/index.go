@@ -9,6 +9,7 @@
 package index
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -48,12 +49,18 @@ type Member struct {
 }
 
 // Metric is a set of series, named by their slots, in the order that they were added. The zero value is empty. Methods that
-// take a Source may run in parallel with each other, but not with Add, Remove, Age or Reset.
+// take a Source may run in parallel with each other, but not with Add, Remove, Age, Reset or Clear.
 type Metric struct {
 	Slots []uint32
+	// Fleeting says that it lasts for one read, which would gain nothing by indexing it ahead.
+	Fleeting bool
 
 	mu    sync.Mutex
 	table *table // nil until a query needs it
+
+	building sync.Mutex // held by buildAhead; taken before the lock that keeps writes out
+	gathered int        // so many of Slots are in the table that buildAhead is making
+	resets   uint64
 }
 
 // Add adds a series.
@@ -61,20 +68,56 @@ func (m *Metric) Add(slot uint32) {
 	m.Slots = append(grow(m.Slots, 1), slot)
 }
 
-// Remove drops the series for which gone is true.
-func (m *Metric) Remove(gone func(slot uint32) bool) {
-	if !slices.ContainsFunc(m.Slots, gone) {
-		return
+// Gone is a set of slots.
+type Gone struct {
+	first uint32
+	words []uint64
+}
+
+// GoneSlots takes at least one slot. Remove is quickest if they lie close together.
+func GoneSlots(slots []uint32) Gone {
+	g := Gone{first: slices.Min(slots)}
+	g.words = make([]uint64, (slices.Max(slots)-g.first)/64+1)
+	for _, slot := range slots {
+		g.words[(slot-g.first)/64] |= 1 << ((slot - g.first) % 64)
 	}
-	if t := m.table; t != nil {
-		for _, slot := range m.Slots[:t.indexed] {
-			if gone(slot) {
-				t.indexed--
-			}
+	return g
+}
+
+// Has reports whether a slot is in the set.
+func (g Gone) Has(slot uint32) bool {
+	i := slot - g.first
+	return uint(i/64) < uint(len(g.words)) && g.words[i/64]>>(i%64)&1 != 0
+}
+
+// Remove drops the series in some slots. It takes about a nanosecond for each that stays.
+func (m *Metric) Remove(gone Gone) {
+	slots, indexed, gathered := m.Slots, 0, m.gathered
+	if m.table != nil {
+		indexed = m.table.indexed
+	}
+	kept, from := 0, 0 // slots[from:] have yet to move down to kept
+	for i, slot := range slots {
+		if !gone.Has(slot) {
+			continue
 		}
-		t.outdated = true
+		if kept < from {
+			copy(slots[kept:], slots[from:i])
+		}
+		kept += i - from
+		from = i + 1
+		if i < indexed {
+			m.table.indexed--
+			m.table.outdated = true
+		}
+		if i < gathered {
+			m.gathered--
+		}
 	}
-	m.Slots = slices.Clone(slices.DeleteFunc(m.Slots, gone))
+	m.Slots = slots[:kept+copy(slots[kept:], slots[from:])]
+	if 4*len(m.Slots) < 3*cap(m.Slots) {
+		m.Slots = slices.Clone(m.Slots)
+	}
 }
 
 // Age counts a sweep, and drops what no query has used for half an hour of those.
@@ -85,7 +128,17 @@ func (m *Metric) Age() {
 }
 
 // Reset forgets all that a Source has said.
-func (m *Metric) Reset() { m.table = nil }
+func (m *Metric) Reset() {
+	m.table = nil
+	m.resets++
+}
+
+// Clear drops all series.
+func (m *Metric) Clear() {
+	m.Reset()
+	m.Slots = nil
+	m.gathered = 0
+}
 
 // unlock is deferred. After a panic it drops what may be half built, which the next read builds again.
 func (m *Metric) unlock() {
@@ -99,11 +152,19 @@ func (m *Metric) unlock() {
 	}
 }
 
+// refreshed returns the table without the lanes that have been removed, or nil if a new one is due. It needs mu.
+func (m *Metric) refreshed(src Source) *table {
+	if m.table != nil && !m.table.refresh(src) {
+		m.table = nil
+	}
+	return m.table
+}
+
 // rows returns the up-to-date table.
 func (m *Metric) rows(src Source) *table {
 	m.mu.Lock()
 	defer m.unlock()
-	if m.table == nil || !m.table.refresh(src) {
+	if m.refreshed(src) == nil {
 		m.table = newTable()
 	}
 	m.table.absorb(m.Slots, src)
@@ -122,7 +183,18 @@ func (m *Metric) arrange(t *table) {
 func (m *Metric) column(t *table, key Key, src Source) *column {
 	m.mu.Lock()
 	defer m.unlock()
-	i := slices.IndexFunc(t.columns, func(c *column) bool { return c.key == key })
+	c := t.columnFor(key)
+	c.extend(t, src, math.MaxInt32)
+	return c
+}
+
+func (t *table) find(key Key) int {
+	return slices.IndexFunc(t.columns, func(c *column) bool { return c.key == key })
+}
+
+// columnFor finds a column or adds an empty one. It needs Metric.mu.
+func (t *table) columnFor(key Key) *column {
+	i := t.find(key)
 	if i < 0 {
 		if len(t.columns) == maxColumns {
 			t.columns = nil
@@ -130,10 +202,8 @@ func (m *Metric) column(t *table, key Key, src Source) *column {
 		i = len(t.columns)
 		t.columns = append(t.columns, newColumn(key))
 	}
-	c := t.columns[i]
-	c.extend(t, src)
-	c.idle = 0
-	return c
+	t.columns[i].idle = 0
+	return t.columns[i]
 }
 
 // Matches reports whether every matcher accepts lset.
@@ -156,8 +226,11 @@ func MatchesRef(src Source, r labelpool.Ref, ms []*labels.Matcher) bool {
 	return true
 }
 
-// Names returns the names of the series' labels, in no order. It may add those of series that have been removed.
-func (m *Metric) Names(src Source) (names []string) {
+// Names returns the names of the series' labels, in no order. It may add those of series that have been removed. It returns none if it leaves work pending in ts.
+func (m *Metric) Names(src Source, ts *Trials) (names []string) {
+	if m.lags(src, ts, nil, Key{Names: true}) {
+		return nil
+	}
 	shapes := m.column(m.rows(src), Key{Names: true}, src)
 	seen := map[string]bool{"": true}
 	for name := range NamesIn(borrow(shapes.bytes)) {

@@ -59,6 +59,14 @@ func (s *model) add(strip int, lset labels.Labels) (slot uint32) {
 	return slot
 }
 
+// removeEnded takes the series whose lanes are no longer live out of m.
+func (s *model) removeEnded(m *Metric) {
+	isLive := func(slot uint32) bool { return s.Live(s.members[slot].Strip).Has(int(s.members[slot].Lane)) }
+	if ended := slices.DeleteFunc(slices.Clone(m.Slots), isLive); len(ended) > 0 {
+		m.Remove(GoneSlots(ended))
+	}
+}
+
 func (s *model) names(slot uint32) (names string) {
 	s.lsets[slot].Range(func(l labels.Label) { names += l.Name + "\xff" })
 	return names
@@ -93,7 +101,7 @@ func TestTheIndexAgreesWithPrometheusWhileSeriesComeAndGo(t *testing.T) {
 						s.live[strip] = 0
 					}
 				}
-				m.Remove(func(slot uint32) bool { return !s.Live(s.members[slot].Strip).Has(int(s.members[slot].Lane)) })
+				s.removeEnded(&m)
 			}
 			if round%3 == 0 {
 				m.Age()
@@ -133,7 +141,7 @@ func checkSelect(t *testing.T, m *Metric, s *model, ms []*labels.Matcher, by []s
 	})
 	require.True(t, inOrder, where)
 	view := m.View(s)
-	taken := m.Classify(&view, by, s, first, math.MaxInt32)
+	taken := m.Classify(&view, by, s, nil, first, math.MaxInt32)
 	require.Equal(t, len(m.Slots) > scanLimit, taken > 0, where)
 	var got []uint32
 	valuesOf, classOf := map[uint32]string{}, map[string]uint32{}

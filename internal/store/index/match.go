@@ -34,6 +34,9 @@ func (t *table) hit(i int32, lanes lane.Mask) Hit {
 // Terms are resolved from the cheapest on, and each only if it has fewer values to look at than the narrowest so far has rows.
 // So in {namespace="a", pod=~".*web.*"} the expression meets the pods of one namespace.
 func (m *Metric) Select(dst []Hit, ms []*labels.Matcher, src Source, ts *Trials) (_ []Hit, series int) {
+	if m.lags(src, ts, ms) {
+		return dst, 0
+	}
 	t := m.rows(src)
 	had := len(dst)
 	if len(m.Slots) <= scanLimit && t.affordsScan(ms, src, ts) {
@@ -206,6 +209,9 @@ func (t *table) selectMany(dst []Hit, terms []term) []Hit {
 // Distinct offers matching series with their value of key, which lasts only for the call. Once offer has returned true for
 // a value, it may skip the others that have it.
 func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, ts *Trials, offer func(text string, strip head.StripID, lanes lane.Mask) bool) {
+	if m.lags(src, ts, ms) || (len(ms) == 0 && m.lags(src, ts, nil, key)) {
+		return
+	}
 	t := m.rows(src)
 	if len(ms) == 0 && len(m.Slots) > scanLimit {
 		c := m.column(t, key, src)
@@ -222,6 +228,9 @@ func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, ts *Trials,
 				offer(key.of(src, t.ref(h.Base, h.pattern, at), &scratch), h.Strip, lane.Only(at))
 			}
 		}
+		return
+	}
+	if m.lags(src, ts, nil, key) {
 		return
 	}
 	c := m.column(t, key, src)

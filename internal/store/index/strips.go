@@ -40,6 +40,14 @@ func (x *Strips) hash(text string) uint64 { return maphash.String(x.seed, text) 
 
 // Add adds the series in some slots. It leaves out those that lack the label.
 func (x *Strips) Add(slots []uint32, src Source) {
+	x.Gather(slots, src)
+	if len(x.recent) > len(x.strips)/32+32 {
+		x.Merge()
+	}
+}
+
+// Gather is Add for an index that is being built. It leaves the sorting to Merge, which needs no Source.
+func (x *Strips) Gather(slots []uint32, src Source) {
 	var (
 		capacity [256]Member
 		scratch  []byte
@@ -78,25 +86,31 @@ func (x *Strips) Add(slots []uint32, src Source) {
 			}
 		}
 	}
-	if len(x.recent) > len(x.strips)/32+32 {
-		x.merge()
-	}
 }
 
-// merge moves the recent postings among the sorted ones.
-func (x *Strips) merge() {
-	all := slices.Grow(x.recent, len(x.strips))
+func comparePostings(a, b posting) int {
+	if a.hash != b.hash {
+		return cmp.Compare(a.hash, b.hash)
+	}
+	return compareStrips(a.strip, b.strip)
+}
+
+// Merge moves the recent postings among the sorted ones.
+func (x *Strips) Merge() {
+	recent := x.recent
+	slices.SortFunc(recent, comparePostings)
+	all := make([]posting, 0, len(recent)+len(x.strips))
 	for i, hash := range x.hashes {
 		for _, strip := range x.stripsOf(i) {
-			all = append(all, posting{hash, strip})
+			old := posting{hash, strip}
+			for len(recent) > 0 && comparePostings(recent[0], old) < 0 {
+				all = append(all, recent[0])
+				recent = recent[1:]
+			}
+			all = append(all, old)
 		}
 	}
-	slices.SortFunc(all, func(a, b posting) int {
-		if a.hash != b.hash {
-			return cmp.Compare(a.hash, b.hash)
-		}
-		return compareStrips(a.strip, b.strip)
-	})
+	all = append(all, recent...)
 	all = slices.Compact(all)
 	values := 0
 	for i := range all {

@@ -120,6 +120,11 @@ func (t *table) absorb(slots []uint32, src Source) {
 	}
 	members := src.Members(make([]Member, 0, len(slots)-t.indexed), slots[t.indexed:])
 	t.indexed = len(slots)
+	t.add(members)
+}
+
+// add takes at least one series, and reorders them.
+func (t *table) add(members []Member) {
 	runs := 1
 	sorted := true
 	for i := 1; i < len(members); i++ {

@@ -26,6 +26,11 @@ const (
 type Trials struct {
 	// Work counts the values and rows that have been looked at.
 	Work int
+	// Reading, if set, runs a function under the reader's lock. Run then builds large indexes too.
+	Reading func(func())
+
+	builds []func()
+	built  int // attempts that were given up for those
 
 	budget   int64
 	lenient  bool
@@ -87,10 +92,33 @@ func (ts *Trials) Begin(lenient bool) {
 }
 
 // Pending reports whether Run has work.
-func (ts *Trials) Pending() bool { return ts != nil && len(ts.pending)+len(ts.unsorted) > 0 }
+func (ts *Trials) Pending() bool {
+	return ts != nil && len(ts.pending)+len(ts.unsorted)+len(ts.builds) > 0
+}
+
+// maxBuilt bounds the attempts of a reader whose indexes are dropped as fast as it builds them.
+const maxBuilt = 24
+
+// MayPostpone reports whether Postpone may be called.
+func (ts *Trials) MayPostpone() bool {
+	return ts != nil && ts.Reading != nil && !ts.lenient && ts.built < maxBuilt
+}
+
+// Postpone voids the attempt, and has Run build something.
+func (ts *Trials) Postpone(build func()) { ts.builds = append(ts.builds, build) }
+
+// Built returns how many attempts have been given up to build an index. They do not show that values come too fast.
+func (ts *Trials) Built() int { return ts.built }
 
 // Run does the pending work, and needs no lock. It returns false if stop has interrupted it, and can then be called again.
 func (ts *Trials) Run(stop func() bool) (finished bool) {
+	if len(ts.builds) > 0 {
+		ts.built++
+	}
+	for _, build := range ts.builds {
+		build()
+	}
+	ts.builds = nil
 	for _, u := range ts.unsorted {
 		u.sort()
 	}

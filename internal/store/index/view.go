@@ -23,8 +23,8 @@ type digit struct {
 func (m *Metric) View(src Source) View { return View{patterns: m.rows(src).patterns} }
 
 // Classify makes a view number the series by their values of some labels, from first on. It returns how many numbers it has
-// taken. That is 0 if the series are few, or if the numbers would reach limit.
-func (m *Metric) Classify(v *View, names []string, src Source, first, limit uint32) uint32 {
+// taken. That is 0 if the series are few, or if the numbers would reach limit, or if it leaves work pending in ts.
+func (m *Metric) Classify(v *View, names []string, src Source, ts *Trials, first, limit uint32) uint32 {
 	if len(m.Slots) <= scanLimit || len(names) > maxColumns/3 || first >= limit {
 		return 0
 	}
@@ -32,6 +32,9 @@ func (m *Metric) Classify(v *View, names []string, src Source, first, limit uint
 	digits := make([]digit, 0, len(names))
 	n := uint64(1)
 	for _, name := range names {
+		if m.lags(src, ts, nil, Key{Label: name}) {
+			return 0
+		}
 		c := m.column(t, Key{Label: name}, src)
 		if c.len() > 1 {
 			digits = append(digits, digit{uint32(n), c.bases.items, c.lanes.items, c.replaced})

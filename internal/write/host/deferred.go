@@ -51,7 +51,7 @@ func (h *Host) maybeDefer(s *slot, t *replica.Task, now time.Duration) (isFirst,
 	if !t.MayDefer || sh == nil || len(t.Entries) == 0 {
 		return false, false
 	}
-	if slices.ContainsFunc(t.Entries, needsDisk) || h.deferredWeight.Load()+weight > maxDeferredOfNode {
+	if slices.ContainsFunc(t.Entries, isLong) || h.deferredWeight.Load()+weight > maxDeferredOfNode {
 		return false, false
 	}
 	d.mu.Lock()
@@ -75,8 +75,10 @@ func (h *Host) maybeDefer(s *slot, t *replica.Task, now time.Duration) (isFirst,
 	return isFirst, true
 }
 
-// needsDisk reports whether applying an entry may rewrite files, which no read should wait for.
-func needsDisk(e replica.Entry) bool { return batch.IsStep(e.Data) || batch.Removes(e.Data) }
+// isLong reports whether an entry may take far longer than its size says, as one that rewrites files or retires series does.
+func isLong(e replica.Entry) bool {
+	return batch.IsStep(e.Data) || batch.IsUpkeep(e.Data) || batch.Removes(e.Data)
+}
 
 // weigh returns the work of applying some entries, in bytes.
 func weigh(entries []replica.Entry) (weight int64) {

@@ -138,6 +138,7 @@ type Host struct {
 	damages       atomic.Int64
 
 	deferredWeight atomic.Int64 // of all slots
+	unretired      atomic.Int64 // ended series whose entries are still to be logged
 
 	ctx     context.Context
 	stop    context.CancelFunc

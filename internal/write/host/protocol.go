@@ -241,6 +241,9 @@ func (e env) Resolve(client any, status batch.Status, epoch uint32, cause string
 	if status == batch.Committed && e.h.closedLocked() {
 		status, cause = batch.Refused, causeClosed
 	}
+	if outcome, ok := client.(partWriter); ok {
+		outcome <- status
+	}
 	if w, ok := client.(*pending); ok {
 		if status == batch.Committed && e.h.renamedLocked(w) {
 			status, cause = batch.Refused, causeRenamed

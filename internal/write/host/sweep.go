@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/batch"
@@ -33,6 +34,9 @@ type sweeper struct {
 
 	flooredAt time.Duration // when the floor was last logged; 0 if that is not known
 	loggedAt  time.Duration // when this node last offered an entry
+
+	// inParts is set while an upkeep is being logged in parts. Only that field may be used outside the upkeep loop.
+	inParts atomic.Bool
 
 	horizonAt time.Duration // when this node last looked for files that may leave the disk
 
@@ -137,10 +141,10 @@ func (h *Host) sweep() {
 		}
 	}
 	var entries batch.Frame
-	wave := h.wave()
+	wave := max(h.wave()-int(h.unretired.Load()), 0)
 	now, cullEvery, nodes := h.now(), time.Duration(h.series.cullEvery.Load()), m.CountLive(cluster.Node)
 	for _, s := range h.led() {
-		if sh := s.held.Load(); sh != nil && s.sweeper.watching {
+		if sh := s.held.Load(); sh != nil && s.sweeper.watching && !s.sweeper.inParts.Load() {
 			leapt := m.Floor > sh.Floor()+floorLeap.Milliseconds()
 			if leapt || (m.Floor > sh.Floor() && h.cramped(s.id)) {
 				s.sweeper.hurry(now, every)
@@ -167,7 +171,7 @@ func (h *Host) sweep() {
 			if entry := h.horizonEntry(s, sh); entry != nil {
 				entries = append(entries, batch.Entry{Shard: s.id, Data: entry})
 			}
-			if u != nil {
+			if u != nil && !h.maybeLogInParts(m, s, sh, u) {
 				entries = append(entries, batch.Entry{Shard: s.id, Data: h.upkeepEntry(s.id, sh, u)})
 			}
 		}
