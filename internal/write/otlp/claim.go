@@ -10,6 +10,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 const golden = 0x9e3779b97f4a7c15
@@ -17,6 +18,10 @@ const golden = 0x9e3779b97f4a7c15
 // metric is what the points of one OTLP metric share.
 type metric struct {
 	*scope
+	names      *names
+	key        route.Key // of its name, and of its scope's key
+	labelBytes int       // about the size of what that covers
+
 	traits  batch.Traits
 	isGauge bool
 	// reportsScrape says that a collector makes it of every scrape, even a failed one. Such are up and scrape_samples_scraped.
@@ -59,7 +64,7 @@ func hashMetric(scope uint64, m pmetric.Metric) uint64 {
 	return ((scope^xxhash.Sum64String(m.Name()))*golden^xxhash.Sum64String(m.Unit()))*golden + uint64(m.Type())
 }
 
-// hashSpelling covers the names and types of attributes, in any order. The translator gives a.b=1 and a_b="1" one label.
+// hashSpelling covers the names and types of attributes, in any order. a.b=1 and a_b="1" become one label.
 func hashSpelling(attributes pcommon.Map) (sum uint64) {
 	for name, value := range attributes.All() {
 		sum += xxhash.Sum64String(name) * (2*uint64(value.Type()) + 1)
@@ -68,26 +73,25 @@ func hashSpelling(attributes pcommon.Map) (sum uint64) {
 }
 
 // claimOf returns what a point's shard needs, to tell the point's writer from others.
-func (m *metric) claimOf(p dataPoint, spelling uint64) batch.Claim {
+func (m *metric) claimOf(p *header, spelling uint64) batch.Claim {
 	c := batch.Claim{Traits: m.traits}
 	if m.mayReportFailure(p) {
 		return c
 	}
 	c.Variant = max(uint32(((m.hash+spelling)^m.variant)*golden>>32), 1)
-	start := p.StartTimestamp()
-	if start < p.Timestamp() || (start == p.Timestamp() && !m.isGauge) {
-		c.Start = int64(start)
+	if p.start < p.t || (p.start == p.t && !m.isGauge) {
+		c.Start = int64(p.start)
 	}
 	return c
 }
 
 // mayReportFailure reports whether a point may be from a failed scrape. Such a resource lacks the attributes of the
 // target's target_info, and must not pass for another writer's.
-func (m *metric) mayReportFailure(p dataPoint) bool {
+func (m *metric) mayReportFailure(p *header) bool {
 	if !m.reportsScrape {
 		return false
 	}
-	return !m.isUp || !isOne(p)
+	return !m.isUp || !p.isOne
 }
 
 // isReport reports whether a collector makes a gauge of that name of every scrape.

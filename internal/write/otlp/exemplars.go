@@ -5,33 +5,26 @@ import (
 	"errors"
 	"slices"
 	"sort"
-	"strconv"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/write/route"
 )
 
-// Exemplars bypass the translator. It drops those of gauges, gives up a metric at one that has no value, and finds the right
-// buckets only for exemplars that come in order of value.
-
 var errEmptyExemplar = errors.New("it has no value")
 
-// takeExemplars moves a point's exemplars out of the translator's sight, and sorts them by value.
-func takeExemplars(from dataPoint) []pmetric.Exemplar {
-	with, ok := from.(interface{ Exemplars() pmetric.ExemplarSlice })
-	if !ok || with.Exemplars().Len() == 0 {
+// sortedExemplars returns the exemplars of a point at t, by value.
+func sortedExemplars(sent pmetric.ExemplarSlice, t pcommon.Timestamp) []pmetric.Exemplar {
+	if sent.Len() == 0 {
 		return nil
 	}
-	moved := pmetric.NewExemplarSlice()
-	with.Exemplars().MoveAndAppendTo(moved)
-	taken := make([]pmetric.Exemplar, moved.Len())
-	for i, e := range moved.All() {
+	taken := make([]pmetric.Exemplar, sent.Len())
+	for i, e := range sent.All() {
 		if e.Timestamp() == 0 { // as a scrape does for an exemplar with no time
-			e.SetTimestamp(from.Timestamp())
+			e.SetTimestamp(t)
 		}
 		taken[i] = e
 	}
@@ -48,14 +41,14 @@ func exemplarValue(e pmetric.Exemplar) float64 {
 
 // assignExemplars gives one of a point's series its exemplars, and returns the value for item.exemplars. A histogram's
 // buckets come in rising order, and each takes the exemplars up to its bound.
-func (a *appender) assignExemplars(p *point, lset labels.Labels) uint32 {
+func (a *appender) assignExemplars(it *item) uint32 {
+	p := it.point
 	n := len(p.exemplars)
-	if n > 0 && p.ownLabel == model.BucketLabel {
-		bound, err := strconv.ParseFloat(lset.Get(model.BucketLabel), 64)
-		if err != nil { // _sum or _count
-			return 0
-		}
-		n = sort.Search(n, func(i int) bool { return exemplarValue(p.exemplars[i]) > bound })
+	if n == 0 || it.part == sumPart || it.part == countPart {
+		return 0
+	}
+	if it.part == bucketPart {
+		n = sort.Search(n, func(i int) bool { return exemplarValue(p.exemplars[i]) > it.bound })
 	}
 	if n == 0 {
 		return 0

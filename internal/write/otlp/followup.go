@@ -48,7 +48,7 @@ func (f *followUp) plan(a *appender, parts []scrape) {
 		}
 	}
 	for token, former := range found.Overtaken {
-		f.overtaken = append(f.overtaken, overtaken{a.items[token].lset, former, a.items[token].t})
+		f.overtaken = append(f.overtaken, overtaken{a.labeller.of(&a.items[token]), former, a.items[token].t})
 	}
 }
 
@@ -160,11 +160,9 @@ func (f *followUp) write(ctx context.Context, samples []item, ends []seriesEnd) 
 		return err
 	}
 	defer req.Release()
-	a := &appender{req: req, hasher: f.writer.Hasher(), stop: func() {}}
+	a := &appender{req: req, hasher: f.writer.Hasher()}
 	for _, it := range samples {
-		if a.add(it) != nil {
-			break // Resolve fails.
-		}
+		a.addCopy(it)
 	}
 	a.send(0)
 	if err := req.Resolve(a); err != nil {

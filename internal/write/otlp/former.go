@@ -77,8 +77,9 @@ func formerScopeOf(s pcommon.InstrumentationScope, attributesDigest string) form
 // endFormer ends each series that an earlier release could have put a sample in.
 func (a *appender) endFormer(token uint32) {
 	it, b := &a.items[token], &a.formerLabels
+	lset := a.labeller.of(it)
 	for _, instance := range it.resource.formerInstances {
-		b.Reset(it.lset)
+		b.Reset(lset)
 		if instance.name != it.resource.Instance {
 			b.Set(model.InstanceLabel, instance.name)
 		}
@@ -90,7 +91,7 @@ func (a *appender) endFormer(token uint32) {
 		} else {
 			traits &^= batch.NameInUse // The labels of target_info name its resource.
 		}
-		if plain := b.Labels(); !labels.Equal(plain, it.lset) {
+		if plain := b.Labels(); !labels.Equal(plain, lset) {
 			a.req.EndFormer(token, plain, traits, it.t, it.fingerprint())
 		}
 		a.endFormerOfReplica(token, b)
@@ -127,11 +128,8 @@ func (a *appender) endFormerApart(token uint32, b *labels.Builder) {
 }
 
 func (it *item) fingerprint() uint32 {
-	switch {
-	case it.h != nil:
+	if it.h != nil {
 		return batch.Fingerprint(float64(it.h.Count))
-	case it.fh != nil:
-		return batch.Fingerprint(it.fh.Count)
 	}
 	return batch.Fingerprint(it.v)
 }

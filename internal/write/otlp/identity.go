@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 const (
@@ -38,7 +39,9 @@ var (
 
 // resource is what the points of one OTLP resource share.
 type resource struct {
-	suspect.Sender // the job and instance labels that the translator will set
+	suspect.Sender             // its job and instance labels
+	key            route.Key   // of those
+	attributes     pcommon.Map // as they were sent
 	traits         batch.Traits
 	loopback       string // the id, if it is such an address
 	// variant is a hash of the attributes, where two targets may differ only in some that the instance leaves out. Otherwise it is 0.
@@ -51,11 +54,10 @@ type resource struct {
 	start, countStart int64
 }
 
-// identify describes a resource, and gives its attributes the instance id that the translator is to use. The result is a
-// function of the attributes alone.
+// identify describes a resource. The result is a function of the attributes alone.
 func identify(attributes pcommon.Map) *resource {
 	id := text(attributes, serviceInstance)
-	r := &resource{traits: traitsOf(attributes)}
+	r := &resource{attributes: attributes, traits: traitsOf(attributes)}
 	r.Job = jobOf(attributes)
 	r.Instance = instanceOf(attributes)
 	r.formerInstances = formerInstancesOf(attributes, r.Instance)
@@ -65,10 +67,18 @@ func identify(attributes pcommon.Map) *resource {
 	if isScraped(attributes) || r.loopback != "" {
 		r.variant = xxhash.Sum64String(digest(attributes))
 	}
-	if r.Instance != id {
-		attributes.PutStr(serviceInstance, r.Instance)
-	}
 	return r
+}
+
+// hasInfo reports whether the resource has a job or an instance, and other attributes for target_info.
+func (r *resource) hasInfo() bool {
+	isNamed := r.Job != "" || r.Instance != ""
+	for name := range r.attributes.All() {
+		if !namesService(name) {
+			return isNamed
+		}
+	}
+	return false
 }
 
 func jobOf(attributes pcommon.Map) string {

@@ -1,26 +1,23 @@
 // Package otlp decodes OTLP/HTTP metrics into a route.Request.
 //
-// Prometheus' own translator names the series, as with its defaults and promote_scope_metadata: underscores and unit
+// Series are named as Prometheus names them with its defaults and promote_scope_metadata: underscores and unit
 // suffixes, job and instance from the resource, the rest of the resource in target_info, and labels for the scope. A
 // point's labels are a function of the point, its scope (scope.go) and its resource (identity.go). The one exception is the
 // label that a shard gives one of two anonymous processes (package store/writers).
 //
 // Delta temporality is rejected. No sample is made up, and what can be translated is stored, whatever else the request holds.
+//
+// Begin at Receiver.Write. It decodes the body (decode.go) and turns each point into samples (translate.go). A sample has only a key.
+// Its labels are built if somebody asks (labels.go), which for a known series nobody does. Prometheus' translator is the slow twin.
 package otlp
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"mime"
 	"strings"
-
-	"github.com/prometheus/prometheus/config"
-	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
-	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/suspect"
@@ -73,11 +70,12 @@ type Receiver struct {
 	unzip    *unzip.Decoder
 	suspects *Suspects
 	overlaps overlaps
+	names    *metricNames
 }
 
 // NewReceiver returns a Receiver that writes through w.
 func NewReceiver(w *route.Writer) *Receiver {
-	return &Receiver{writer: w, unzip: unzip.NewDecoder(), suspects: newSuspects(), overlaps: newOverlaps()}
+	return &Receiver{writer: w, unzip: unzip.NewDecoder(), suspects: newSuspects(), overlaps: newOverlaps(), names: newMetricNames()}
 }
 
 // Suspects returns the senders that seem to be several.
@@ -111,9 +109,9 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 		return Partial{}, err
 	}
 	sent := export.Metrics().DataPointCount()
-	app := &appender{req: req, hasher: r.writer.Hasher(), points: make([]point, 0, sent), senders: map[suspect.Sender]int{}}
+	app := &appender{req: req, hasher: r.writer.Hasher(), names: r.names, senders: map[suspect.Sender]int{}}
 	req.OnReject = app.reject
-	untranslated := translate(ctx, export.Metrics(), app)
+	untranslated := app.translate(ctx, export.Metrics())
 	if ctx.Err() != nil {
 		return Partial{}, fault.Refused("translating the request: %w", ctx.Err())
 	}
@@ -139,43 +137,11 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 	if err = errors.Join(untranslated, err, req.DroppedExemplars()); err == nil {
 		return Partial{}, nil
 	}
-	skipped := max(0, sent-app.translated)
+	skipped := sent - len(app.points)
 	req.Untranslated(skipped)
 	p := Partial{Rejected: skipped + app.rejected, Why: fmt.Sprintf("%.2000s", err)}
 	if p.Rejected >= sent {
 		return Partial{}, fault.Invalid("%s", p.Why)
 	}
 	return p, nil
-}
-
-// translate hands all to app, and uses it up. It returns the first reason for leaving a point out.
-func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first error) {
-	defaults := config.DefaultOTLPConfig
-	settings := translator.Settings{
-		AddMetricSuffixes:                    defaults.TranslationStrategy.ShouldAddSuffixes(),
-		AllowUTF8:                            !defaults.TranslationStrategy.ShouldEscape(),
-		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(defaults),
-		LabelNameUnderscoreSanitization:      defaults.LabelNameUnderscoreSanitization,
-		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
-		PromoteScopeMetadata:                 true,
-		// The translator would fill the time between a resource's points with target_info. The appender picks the times.
-		LookbackDelta: math.MaxInt64,
-	}
-	converter := translator.NewPrometheusConverter(app)
-	one := pmetric.NewMetrics()
-	current := one.ResourceMetrics().AppendEmpty()
-	ctx, app.stop = context.WithCancel(ctx)
-	defer app.stop()
-	for _, resource := range all.ResourceMetrics().All() {
-		if ctx.Err() != nil {
-			break
-		}
-		invalid := app.prepare(resource)
-		resource.MoveTo(current)
-		_, err := converter.FromMetrics(ctx, one, settings)
-		app.endResource()
-		first = cmp.Or(first, invalid, err)
-	}
-	app.finish()
-	return first
 }

@@ -76,7 +76,8 @@ func TestDeltaIsRejectedAndTheRestKept(t *testing.T) {
 	p, err := w.Write(t.Context(), Format{JSON: true}, strings.NewReader(strings.Replace(export, `Temporality":2`, `Temporality":1`, 1)))
 	require.NoError(t, err)
 	require.Equal(t, 1, p.Rejected)
-	require.Contains(t, p.Why, "temporality")
+	require.Contains(t, p.Why, `"sent" has delta temporality`)
+	require.Contains(t, p.Why, "deltatocumulative")
 	require.Len(t, c.Samples(), 2)
 
 	_, err = w.Write(t.Context(), Format{JSON: true}, strings.NewReader(strings.ReplaceAll(export, `Temporality":2`, `Temporality":1`)))

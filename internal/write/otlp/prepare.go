@@ -1,18 +1,15 @@
 package otlp
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"strings"
-	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
@@ -21,45 +18,11 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
-// maxAttributes bounds the translator's work, which grows with the square of their number. It is above route.MaxLabels
+// maxAttributes bounds the work of building labels, which grows with the square of their number. It is above route.MaxLabels
 // since several attributes may become one label.
 const maxAttributes = 2 * route.MaxLabels
 
-// prepare readies a resource for the translator. That would overwrite some attributes, make up a time or a value for a
-// point that lacks one, and give up a metric at the first point that it cannot translate. So prepare removes whatever cannot
-// be stored, and describes the first of it.
-func (a *appender) prepare(from pmetric.ResourceMetrics) (invalid error) {
-	attributes := from.Resource().Attributes()
-	r := identify(attributes)
-	a.beginResource(r)
-	if err := checkAttributes(attributes); err != nil {
-		invalid = fmt.Errorf("a resource gets no target_info: %w", err)
-		attributes.RemoveIf(func(name string, _ pcommon.Value) bool { return !namesService(name) })
-	}
-	from.ScopeMetrics().RemoveIf(func(metrics pmetric.ScopeMetrics) bool {
-		s, err := describeScope(metrics, r)
-		if err != nil {
-			invalid = cmp.Or(invalid, err)
-			return true
-		}
-		invalid = cmp.Or(invalid, a.prepareScope(metrics, s))
-		return false
-	})
-	return invalid
-}
-
-func (a *appender) prepareScope(metrics pmetric.ScopeMetrics, s *scope) (invalid error) {
-	metrics.Metrics().RemoveIf(func(from pmetric.Metric) bool {
-		if err := checkMetric(from); err != nil {
-			invalid = cmp.Or(invalid, err)
-			return true
-		}
-		invalid = cmp.Or(invalid, a.prepareMetric(from, describeMetric(from, s)))
-		return false
-	})
-	return invalid
-}
-
+// checkMetric returns why none of a metric's points can be stored.
 func checkMetric(m pmetric.Metric) error {
 	temporality := pmetric.AggregationTemporalityCumulative
 	switch m.Type() {
@@ -73,69 +36,18 @@ func checkMetric(m pmetric.Metric) error {
 		return fmt.Errorf("metric %.200q has no type", m.Name())
 	case pmetric.MetricTypeGauge, pmetric.MetricTypeSummary:
 	}
-	if temporality != pmetric.AggregationTemporalityCumulative {
-		return fmt.Errorf("invalid temporality and type combination for metric %.200q", m.Name())
+	switch temporality {
+	case pmetric.AggregationTemporalityCumulative:
+		return nil
+	case pmetric.AggregationTemporalityDelta: // journal/otlp-deltas.md has the reasons.
+		return fmt.Errorf("metric %.200q has delta temporality, which is not stored: %s", m.Name(), deltaAdvice)
+	default:
+		return fmt.Errorf("the temporality of metric %.200q is neither cumulative nor delta", m.Name())
 	}
-	_, err := (&otlptranslator.MetricNamer{WithMetricSuffixes: true}).Build(translator.TranslatorMetricFromOtelMetric(m))
-	return err
 }
 
-func (a *appender) prepareMetric(from pmetric.Metric, m *metric) (err error) {
-	switch from.Type() {
-	case pmetric.MetricTypeGauge:
-		err = preparePoints(from.Gauge().DataPoints().RemoveIf, m, a)
-	case pmetric.MetricTypeSum:
-		err = preparePoints(from.Sum().DataPoints().RemoveIf, m, a)
-	case pmetric.MetricTypeExponentialHistogram:
-		err = preparePoints(from.ExponentialHistogram().DataPoints().RemoveIf, m, a)
-	case pmetric.MetricTypeHistogram:
-		err = preparePoints(from.Histogram().DataPoints().RemoveIf, m, a)
-	case pmetric.MetricTypeSummary:
-		err = preparePoints(from.Summary().DataPoints().RemoveIf, m, a)
-	case pmetric.MetricTypeEmpty:
-	}
-	if err != nil {
-		return fmt.Errorf("a data point of metric %.200q %w", from.Name(), err)
-	}
-	return nil
-}
-
-// dataPoint is what the points of every type of metric have.
-type dataPoint interface {
-	Timestamp() pcommon.Timestamp
-	StartTimestamp() pcommon.Timestamp
-	SetStartTimestamp(pcommon.Timestamp)
-	Attributes() pcommon.Map
-	Flags() pmetric.DataPointFlags
-}
-
-// preparePoints returns what was wrong with the first point that it removed.
-func preparePoints[P dataPoint](removeIf func(func(P) bool), m *metric, a *appender) (first error) {
-	removeIf(func(from P) bool {
-		err := a.preparePoint(from, m)
-		first = cmp.Or(first, err)
-		return err != nil
-	})
-	return first
-}
-
-func (a *appender) preparePoint(from dataPoint, m *metric) error {
-	p := point{metric: m, spelling: hashSpelling(from.Attributes())}
-	if err := checkPoint(from); err != nil {
-		return err
-	}
-	p.exemplars = takeExemplars(from)
-	if h, ok := from.(pmetric.ExponentialHistogramDataPoint); ok {
-		p.zeroThreshold = h.ZeroThreshold()
-	}
-	p.claim = m.claimOf(from, p.spelling)
-	m.noteStart(p.claim.Start)
-	m.protect(from.Attributes())
-	// The start time is all that the translator passes on from a point, in milliseconds. So it carries the point's number.
-	a.points = append(a.points, p)
-	from.SetStartTimestamp(pcommon.Timestamp(len(a.points)) * pcommon.Timestamp(time.Millisecond))
-	return nil
-}
+const deltaAdvice = "set OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative in the SDK, " +
+	"or send it through a collector's deltatocumulative processor (delta_to_cumulative in newer collectors)"
 
 // protect renames each of a point's attributes that another label would overwrite.
 func (m *metric) protect(attributes pcommon.Map) {
@@ -178,25 +90,27 @@ func setAside(attributes pcommon.Map, name string) {
 	attributes.PutStr(name, value)
 }
 
-func checkPoint(p dataPoint) error {
-	if t := p.Timestamp(); t == 0 || t > math.MaxInt64 {
+func checkPoint(h *header) error {
+	if h.t == 0 || h.t > math.MaxInt64 {
 		return errors.New("has no valid timestamp")
 	}
-	switch p := p.(type) {
-	case pmetric.NumberDataPoint:
-		if p.ValueType() == pmetric.NumberDataPointValueTypeEmpty && !p.Flags().NoRecordedValue() {
-			return errors.New("has no value")
-		}
-	case pmetric.ExponentialHistogramDataPoint:
-		if p.Scale() < histogram.ExponentialSchemaMin {
-			return fmt.Errorf("has a scale of %d, and the least is %d", p.Scale(), histogram.ExponentialSchemaMin)
-		}
-		if z := p.ZeroThreshold(); z < 0 || math.IsNaN(z) || math.IsInf(z, 0) {
-			return fmt.Errorf("has a zero threshold of %g", z)
-		}
+	if h.invalid != nil {
+		return h.invalid
 	}
-	if err := checkAttributes(p.Attributes()); err != nil {
+	if err := checkAttributes(h.attributes); err != nil {
 		return fmt.Errorf("has invalid attributes: %w", err)
+	}
+	return nil
+}
+
+var errNoValue = errors.New("has no value")
+
+func checkExponential(p pmetric.ExponentialHistogramDataPoint) error {
+	if p.Scale() < histogram.ExponentialSchemaMin {
+		return fmt.Errorf("has a scale of %d, and the least is %d", p.Scale(), histogram.ExponentialSchemaMin)
+	}
+	if z := p.ZeroThreshold(); z < 0 || math.IsNaN(z) || math.IsInf(z, 0) {
+		return fmt.Errorf("has a zero threshold of %g", z)
 	}
 	return nil
 }

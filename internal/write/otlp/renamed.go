@@ -53,7 +53,7 @@ func (a *appender) endRenamed(o overlaps) error {
 		// With no count, a series is not new to the gateway after a rollback.
 		mayBeRolledBack := p.countStart == 0 && p.mayBeUpgraded(p.start, it.t)
 		if isNew || overlapping[p.number] || mayBeRolledBack {
-			a.req.EndOtherVersions(token, it.lset, p.start, it.t)
+			a.req.EndOtherVersions(token, a.labeller.of(it), p.start, it.t)
 		}
 	}
 	return a.req.ReserveEnds()

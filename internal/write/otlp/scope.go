@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
@@ -24,17 +23,17 @@ var collectorScopes = [...]string{"github.com/open-telemetry/opentelemetry-colle
 type scope struct {
 	*resource
 	// labels are added to each series. One with no value is removed.
-	labels []labels.Label
-	// isNamed says that the translator adds them. It does so only for a scope that has a name.
-	isNamed    bool
-	hasVersion bool   // or a schema, among its labels
-	hash       uint64 // of its name and attributes
+	labels     []labels.Label
+	key        route.Key // of those, and of job and instance
+	labelBytes int       // about the size of the same
+	hasVersion bool      // or a schema, among its labels
+	hash       uint64    // of its name and attributes
 	former     formerScope
 	// bareClaim is that of a point's series other than its lead.
 	bareClaim batch.Claim
 }
 
-// describeScope takes its name from a collector's own scope, so that the translator gives it no labels.
+// describeScope gives a collector's own scope only the labels of its attributes.
 func describeScope(metrics pmetric.ScopeMetrics, r *resource) (*scope, error) {
 	from := metrics.Scope()
 	attributes := from.Attributes()
@@ -47,12 +46,10 @@ func describeScope(metrics pmetric.ScopeMetrics, r *resource) (*scope, error) {
 		s.labels = append(s.labels, labels.Label{Name: labelName(scopePrefix + name), Value: value.AsString()})
 	}
 	if slices.ContainsFunc(collectorScopes[:], func(prefix string) bool { return strings.HasPrefix(from.Name(), prefix) }) {
-		from.SetName("")
 		return s, nil
 	}
-	s.isNamed = from.Name() != ""
 	s.hasVersion = from.Version() != "" || metrics.SchemaUrl() != ""
-	if s.isNamed || s.hasVersion {
+	if from.Name() != "" || s.hasVersion {
 		s.labels = append(s.labels,
 			labels.Label{Name: batch.ScopeNameLabel, Value: from.Name()},
 			labels.Label{Name: batch.ScopeVersionLabel, Value: from.Version()},
@@ -62,26 +59,7 @@ func describeScope(metrics pmetric.ScopeMetrics, r *resource) (*scope, error) {
 	return s, nil
 }
 
-// labelName returns the label that an attribute becomes, or "" if it can become none.
-func labelName(attribute string) string {
-	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true}
-	name, _ := namer.Build(attribute)
-	return name
-}
-
 // overwrites reports whether one of the scope's labels would replace a point's own.
 func (s *scope) overwrites(own labels.Label) bool {
 	return slices.ContainsFunc(s.labels, func(l labels.Label) bool { return l.Name == own.Name && l.Value != own.Value })
-}
-
-// addLabels adds the labels that the translator has not.
-func (s *scope) addLabels(lset labels.Labels) labels.Labels {
-	if s.isNamed || len(s.labels) == 0 {
-		return lset
-	}
-	b := labels.NewBuilder(lset)
-	for _, l := range s.labels {
-		b.Set(l.Name, l.Value)
-	}
-	return b.Labels()
 }

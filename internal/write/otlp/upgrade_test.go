@@ -15,14 +15,23 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
 // formerSender is what 0.2.0 derived from the counter m of the scope a.
 const formerSender = 1381240984
 
+// beginUpgrade is for a cluster with an earlier release's series. Unless it came straight from there, it is below level.Grown.
+func (r *rig) beginUpgrade() {
+	if m := r.cluster.Map(); m.Upgraded == 0 {
+		m.Reached = level.Mended
+	}
+}
+
 // released stores a 1 at some second, as 0.2.0 logged it.
 func (r *rig) released(from batch.Sender, lset labels.Labels, at int64) []batch.Reject {
+	r.beginUpgrade()
 	var b batch.Builder
 	b.From(from)
 	b.Float(b.Define(lset), at*1000, 1)
@@ -136,6 +145,7 @@ func TestTheLogOfTheLastReleaseReplaysAndItsSendersCountOnce(t *testing.T) {
 	require.NoError(t, json.NewDecoder(text).Decode(&file))
 
 	r := newRigOn(t, placement.Layout{Shards: 1024, Spread: 24, Bundled: true}) // as the cluster that wrote the log
+	r.beginUpgrade()
 	for _, e := range file.Log {
 		r.shard(e.Shard).Entry(e.Entry)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -34,8 +35,12 @@ func (r *Request) Upgraded() int64 { return r.layout.Upgraded }
 
 // MayFollowRelease reports whether a query at t could find a sample that an earlier release stored in a series' place.
 // No such release runs beside this gateway, so that ends soon after its start. Only new series need to ask, until one
-// has shown that the start was an upgrade.
+// has shown that the start was an upgrade. A cluster at level.Grown that did not come straight from such a release has none of
+// its series to end, since the releases in between have ended them.
 func (r *Request) MayFollowRelease(t int64, isNew bool) bool {
+	if r.layout.Upgraded == 0 && r.layout.Level() >= level.Grown {
+		return false
+	}
 	return t <= r.w.started.Add(MaxAhead+lookback).UnixMilli() && (isNew || r.w.foundFormer.Load())
 }
 
