@@ -54,6 +54,7 @@ func TestAQuotaLosesNothingAndHoldsARunawayDuringARoll(t *testing.T) {
 	}
 	if *previous != "" && c.Status().Reached < level.Grown {
 		require.Contains(t, c.Run("tenants", "set", "--default", "--series", "1").Err, "upgrade finalize")
+		require.Contains(t, c.Run("tenants", "set", "shop", "--promote-all-resource-attributes").Err, "upgrade finalize")
 		require.Contains(t, c.Run("drop", "add", "runaway", "--yes").Err, "upgrade finalize")
 		require.Contains(t, c.Run("queries", "block", "runaway").Err, "upgrade finalize")
 	}

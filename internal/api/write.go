@@ -43,6 +43,9 @@ func (s *Server) mountWrites() {
 	}
 }
 
+// PromoteBy must come before the Server serves, and it must have a Writer.
+func (s *Server) PromoteBy(p otlp.Promotions) { s.otlp.Promotions = p }
+
 func refuseOTLPMethod(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Allow", http.MethodPost)
 	w.Header().Set("Connection", "close") // It takes no token, so it must not keep a connection that writes need.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -49,6 +50,10 @@ func (l *loader) setQuota(ctx context.Context, owner url.Values, q limit.Setting
 	path := fmt.Sprintf("/api/v1/admin/tenants?%s&series=%d&series_per_metric=%d&samples_per_second=%d&retention=%dms",
 		owner.Encode(), q.Series, q.SeriesPerMetric, q.SamplesPerSecond, q.Retention)
 	lists := url.Values{"drop": q.Drops, "block": q.Blocked}
+	if len(q.Promoted) > 0 {
+		schedule, _ := json.Marshal(q.Promoted) // Numbers and strings always encode.
+		lists.Set("promoted_attributes", string(schedule))
+	}
 	r, err := l.call(ctx, path, "application/x-www-form-urlencoded", []byte(lists.Encode()))
 	if err != nil {
 		return err

@@ -14,13 +14,14 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/tenant/limit"
+	"harborline.example/tidemark/internal/tenant/promote"
 	"harborline.example/tidemark/internal/tenant/usage"
 )
 
 type tenantsCmd struct {
 	remote
 	List  tenantsListCmd  `cmd:"" default:"1" help:"Show each tenant's series, samples, bytes, queries and quota (the default)."`
-	Set   tenantsSetCmd   `cmd:"" help:"Change parts of a tenant's quota, or of the default one. 0 removes a limit."`
+	Set   tenantsSetCmd   `cmd:"" help:"Change parts of a tenant's quota, or of the default one, or the OTLP attributes that are promoted. 0 removes a limit."`
 	Costs tenantsCostsCmd `cmd:"" help:"Show one tenant's metrics and labels that no query or rule has read, its costliest dashboards, and what it could drop."`
 }
 
@@ -38,7 +39,9 @@ func (tenantsListCmd) Run(c console, parent *tenantsCmd) error {
 		if l.DefaultQuota != (limit.Quota{}) {
 			s.line("The default quota: %s.", quotaText(l.DefaultQuota))
 		}
+		printPromoted(s, "", l.DefaultPromoted)
 		for _, t := range l.Tenants {
+			printPromoted(s, t.Name, t.Promoted)
 			if t.AboveQuota {
 				s.line("%s", aboveQuotaText(t))
 			}
@@ -90,6 +93,10 @@ type tenantsSetCmd struct {
 	SeriesPerMetric  *uint64   `env:"-" placeholder:"N" help:"The most series of one metric, with no headroom. New ones beyond that get 400."`
 	SamplesPerSecond *uint64   `env:"-" placeholder:"N" help:"The most samples a second, on all gateways together. Writes beyond that get 503."`
 	Retention        *duration `env:"-" placeholder:"D" help:"How far back the tenant can read, if less than the cluster keeps."`
+
+	PromoteResourceAttributes    *string `env:"-" placeholder:"A,B" help:"The OTLP resource attributes that become labels of every series, such as k8s.namespace.name. An empty list is none."`
+	PromoteAllResourceAttributes bool    `env:"-" help:"Promote them all. Any that changes then starts new series."`
+	IgnoreResourceAttributes     *string `env:"-" placeholder:"A,B" help:"The exceptions to --promote-all-resource-attributes."`
 }
 
 func (cmd tenantsSetCmd) Run(c console, parent *tenantsCmd) error {
@@ -104,12 +111,14 @@ func (cmd tenantsSetCmd) Run(c console, parent *tenantsCmd) error {
 		form.Set("retention", cmd.Retention.String())
 		setsALimit = setsALimit || *cmd.Retention > 0
 	}
+	setsQuota := len(form) > 0
+	cmd.addPromotion(form)
 	switch {
 	case cmd.Default == (cmd.Name != ""):
 		return fault.Invalid("give either a tenant's name or --default")
 	case len(form) == 0:
-		return fault.Invalid("give --series, --series-per-metric, --samples-per-second or --retention")
-	case cmd.Name == "*" && setsALimit: // It may still remove a quota that was set by mistake.
+		return fault.Invalid("give --series, --series-per-metric, --samples-per-second, --retention or --promote-resource-attributes")
+	case cmd.Name == "*" && (setsALimit || cmd.promotes()): // It may still remove a quota that was set by mistake.
 		return fault.Invalid("* is no pattern here: use `tidemark tenants set --default` for the tenants that have no limits of their own")
 	}
 	owner := "The quota of " + cmd.Name
@@ -119,10 +128,40 @@ func (cmd tenantsSetCmd) Run(c console, parent *tenantsCmd) error {
 	} else {
 		form.Set("name", cmd.Name)
 	}
-	var q limit.Quota
-	return parent.show(c, http.MethodPost, "/api/v1/admin/tenants", form, &q, func(s *sheet) {
-		s.line("%s: %s.", owner, quotaText(q))
+	var set usage.Set
+	return parent.show(c, http.MethodPost, "/api/v1/admin/tenants", form, &set, func(s *sheet) {
+		if setsQuota {
+			s.line("%s: %s.", owner, quotaText(set.Quota))
+		}
+		printPromoted(s, cmd.Name, set.Promoted)
 	})
+}
+
+func (cmd tenantsSetCmd) promotes() bool {
+	return cmd.PromoteAllResourceAttributes || cmd.PromoteResourceAttributes != nil
+}
+
+func (cmd tenantsSetCmd) addPromotion(form url.Values) {
+	if cmd.PromoteAllResourceAttributes {
+		form.Set("promote_all", "true")
+	}
+	for name, list := range map[string]*string{"promote": cmd.PromoteResourceAttributes, "ignore": cmd.IgnoreResourceAttributes} {
+		if list != nil {
+			form.Set(name, *list)
+		}
+	}
+}
+
+// printPromoted takes no name for the default, and nil if nothing has been set.
+func printPromoted(s *sheet, name string, c *promote.Change) {
+	if c == nil {
+		return
+	}
+	owner := "by default"
+	if name != "" {
+		owner = "for " + name
+	}
+	s.line("Promoted resource attributes %s, in OTLP points from %s on: %s.", owner, timeText(c.From), c.Rule)
 }
 
 type tenantsCostsCmd struct {

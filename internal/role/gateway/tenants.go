@@ -86,6 +86,7 @@ func (t *tenants) mount(s *api.Server, reader *engine.Engine, now func() time.Ti
 	finder.mount(s)
 	drops{finder}.mount(s)
 	blocks{t}.mount(s)
+	s.PromoteBy(t.promoted)
 }
 
 func (t *tenants) own(req usageRequest) (reply usageReply) {
@@ -183,6 +184,7 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 		}
 	}
 	list := usage.List{Tenants: []usage.Tenant{}, DefaultQuota: limits[limit.Defaults].Quota, Silent: silent}
+	list.DefaultPromoted = limits[limit.Defaults].Promoted.Last()
 	for id, line := range lines {
 		if !scope.Has(id) {
 			continue
@@ -190,6 +192,7 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 		line.Quota = limits[id].Or(list.DefaultQuota)
 		line.Drops = talliesOf(id, limits[id].Drops, replies)
 		line.Blocked = limits[id].Blocked
+		line.Promoted = limits[id].Promoted.Last()
 		line.AboveQuota = line.Quota.Series > 0 && line.Series > line.Quota.Series
 		if line.AboveQuota {
 			line.AboveSince = t.aboveSince(id, line.Quota)
@@ -211,7 +214,7 @@ func (t *tenants) aboveSince(id tenant.ID, quota limit.Quota) (ms int64) {
 	return s.AboveSince.UnixMilli()
 }
 
-// set changes those parts of a quota that the request has. A restore also adds drop rules and blocked queries, in the same edit.
+// set changes those parts of a quota that the request has, and the promoted attributes. A restore also adds drop rules and blocked queries, in the same edit.
 func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 	m := t.agent.Map()
 	if m.Tenant() == "" {
@@ -236,6 +239,10 @@ func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	promote, err := t.promotionOf(r)
+	if err != nil {
+		return nil, err
+	}
 	set, err := t.edit(r.Context(), id, func(q *limit.Settings, storedBytes int) error {
 		for field, value := range map[*int64]int64{
 			&q.Series: int64(series), &q.SeriesPerMetric: int64(perMetric), &q.SamplesPerSecond: int64(rate), &q.Retention: retention,
@@ -244,9 +251,9 @@ func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 				*field = value
 			}
 		}
-		return cmp.Or(addListed(&q.Drops, storedBytes, added.Drops...), addListed(&q.Blocked, storedBytes, added.Blocked...))
+		return cmp.Or(addListed(&q.Drops, storedBytes, added.Drops...), addListed(&q.Blocked, storedBytes, added.Blocked...), promote(q, storedBytes))
 	})
-	return set.Quota, err
+	return usage.Set{Quota: set.Quota, Promoted: set.Promoted.Last()}, err
 }
 
 // listsOf returns the drop rules and the blocked queries in a request's form, which must have been parsed.

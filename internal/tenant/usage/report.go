@@ -3,14 +3,16 @@ package usage
 import (
 	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/tenant/limit"
+	"harborline.example/tidemark/internal/tenant/promote"
 )
 
 // List is the JSON of GET /api/v1/tenants.
 type List struct {
 	Tenants []Tenant `json:"tenants"` // those with the most series first
 	// DefaultQuota has the limits of a tenant that sets none of its own.
-	DefaultQuota limit.Quota `json:"default_quota,omitzero"`
-	Silent       []string    `json:"silent_gateways"`
+	DefaultQuota    limit.Quota     `json:"default_quota,omitzero"`
+	DefaultPromoted *promote.Change `json:"default_promoted_attributes,omitempty"`
+	Silent          []string        `json:"silent_gateways"`
 }
 
 // Tenant is what one tenant has and does.
@@ -27,6 +29,8 @@ type Tenant struct {
 	Refusals []Refusal    `json:"refusals,omitempty"`
 	Drops    []drop.Tally `json:"drops,omitempty"`
 	Blocked  []string     `json:"blocked_queries,omitempty"`
+	// Promoted is the tenant's own newest choice of OTLP resource attributes.
+	Promoted *promote.Change `json:"promoted_attributes,omitempty"`
 }
 
 // Costs is the JSON of GET /api/v1/tenants/costs.
@@ -61,4 +65,10 @@ type UnreadLabel struct {
 	Label  string `json:"label"`
 	Series int64  `json:"series"` // that the metric would have fewer without it
 	Bytes  int64  `json:"bytes"`  // of those
+}
+
+// Set is the JSON of POST /api/v1/admin/tenants.
+type Set struct {
+	limit.Quota
+	Promoted *promote.Change `json:"promoted_attributes,omitempty"`
 }

@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/suspect"
+	"harborline.example/tidemark/internal/tenant/promote"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -22,6 +23,7 @@ type appender struct {
 	req       *route.Request
 	hasher    route.Hasher
 	names     *metricNames
+	schedule  promote.Schedule
 	items     []item
 	described []batch.Metadata
 	points    []point                // has room for all from the start, so pointers into it stay valid
@@ -40,6 +42,7 @@ type appender struct {
 type point struct {
 	*metric
 	attributes pcommon.Map
+	promoted   *promoted
 	key        route.Key // of all labels that its series share
 	labelBytes int       // about the size of those
 	claim      batch.Claim

@@ -26,7 +26,8 @@ type followUp struct {
 	ends   []seriesEnd
 }
 
-// overtaken is a sample whose series has later ones under the labels that an earlier release gave it.
+// overtaken is a series that has samples after t under other labels: those that an earlier release gave it, or
+// those of another choice of promoted attributes.
 type overtaken struct {
 	lset, former labels.Labels
 	t            int64
@@ -49,6 +50,13 @@ func (f *followUp) plan(a *appender, parts []scrape) {
 	}
 	for token, former := range found.Overtaken {
 		f.overtaken = append(f.overtaken, overtaken{a.labeller.of(&a.items[token]), former, a.items[token].t})
+	}
+	slices.Sort(found.Succeeded)
+	for _, token := range slices.Compact(found.Succeeded) {
+		it := &a.items[token]
+		for successor, after := range a.successors(it) {
+			f.overtaken = append(f.overtaken, overtaken{a.labeller.of(it), successor, after})
+		}
 	}
 }
 

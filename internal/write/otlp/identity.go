@@ -42,6 +42,7 @@ type resource struct {
 	suspect.Sender             // its job and instance labels
 	key            route.Key   // of those
 	attributes     pcommon.Map // as they were sent
+	promoted       []*promoted // by each change that has been looked at
 	traits         batch.Traits
 	loopback       string // the id, if it is such an address
 	// variant is a hash of the attributes, where two targets may differ only in some that the instance leaves out. Otherwise it is 0.

@@ -3,6 +3,7 @@ package otlp
 import (
 	"encoding/binary"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"harborline.example/tidemark/internal/write/route"
@@ -17,13 +18,22 @@ func (a *appender) keyResource(r *resource) {
 	r.key = a.hasher.Sum(a.scratch).With(keySpace)
 }
 
+func (a *appender) keyPromoted(p *promoted) {
+	p.key, p.labelBytes = a.keyOfLabels(p.labels)
+}
+
 func (a *appender) keyScope(s *scope) {
+	key, size := a.keyOfLabels(s.labels)
+	s.key = s.resource.key.Then(key)
+	s.labelBytes = len(s.Job) + len(s.Instance) + size
+}
+
+func (a *appender) keyOfLabels(list []labels.Label) (_ route.Key, size int) {
 	a.scratch = a.scratch[:0]
-	for _, l := range s.labels {
+	for _, l := range list {
 		a.scratch = appendText(appendText(a.scratch, l.Name), l.Value)
 	}
-	s.key = s.resource.key.Then(a.hasher.Sum(a.scratch))
-	s.labelBytes = len(s.Job) + len(s.Instance) + len(a.scratch)
+	return a.hasher.Sum(a.scratch), len(a.scratch)
 }
 
 func (a *appender) keyMetric(m *metric) {
@@ -33,8 +43,8 @@ func (a *appender) keyMetric(m *metric) {
 }
 
 func (a *appender) keyPoint(p *point) {
-	p.key, p.labelBytes = a.keyOf(p.metric.key, p.attributes)
-	p.labelBytes += p.metric.labelBytes
+	p.key, p.labelBytes = a.keyOf(p.metric.key.Then(p.promoted.key), p.attributes)
+	p.labelBytes += p.metric.labelBytes + p.promoted.labelBytes
 }
 
 // keyOf returns the key of some attributes that follow another key, and their size.

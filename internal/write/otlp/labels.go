@@ -62,6 +62,14 @@ func (b *labeller) of(it *item) labels.Labels {
 	return b.builder.Labels()
 }
 
+// with returns the labels that a point's sample has with other promoted attributes.
+func (b *labeller) with(it *item, other *promoted) labels.Labels {
+	p, renamed := *it.point, *it
+	p.promoted = other
+	renamed.point = &p
+	return b.of(&renamed)
+}
+
 // appendLabels fills an empty list with a sample's labels.
 func (b *labeller) appendLabels(dst labelList, it *item) labelList {
 	switch {
@@ -86,6 +94,11 @@ func (b *labeller) appendLabels(dst labelList, it *item) labelList {
 
 func (b *labeller) appendShared(dst labelList, p *point) labelList {
 	dst = b.appendAttributes(dst, p.attributes, func(name string) bool { return name == model.MetricNameLabel })
+	for _, l := range p.promoted.labels {
+		if dst.index(l.Name) < 0 {
+			dst = append(dst, l)
+		}
+	}
 	dst = dst.withSender(p.resource)
 	for _, l := range p.scope.labels {
 		dst = dst.set(l.Name, l.Value)

@@ -2,8 +2,8 @@
 //
 // Series are named as Prometheus names them with its defaults and promote_scope_metadata: underscores and unit
 // suffixes, job and instance from the resource, the rest of the resource in target_info, and labels for the scope. A
-// point's labels are a function of the point, its scope (scope.go) and its resource (identity.go). The one exception is the
-// label that a shard gives one of two anonymous processes (package store/writers).
+// point's labels are a function of the point, its scope (scope.go) and its resource (identity.go, promoted.go). The one exception
+// is the label that a shard gives one of two anonymous processes (package store/writers).
 //
 // Delta temporality is rejected. No sample is made up, and what can be translated is stored, whatever else the request holds.
 //
@@ -65,6 +65,8 @@ func (f Format) ContentType() string {
 type Receiver struct {
 	// History may be set before the first write. Without it, a failed scrape has only the attributes that it was sent with.
 	History History
+	// Promotions may be set likewise. Without it, no resource attribute is promoted.
+	Promotions Promotions
 
 	writer   *route.Writer
 	unzip    *unzip.Decoder
@@ -108,8 +110,12 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 	if err := scrapes.locateFailures(ctx, export.Metrics()); err != nil {
 		return Partial{}, err
 	}
+	schedule, err := r.scheduleOf(ctx, req)
+	if err != nil {
+		return Partial{}, err
+	}
 	sent := export.Metrics().DataPointCount()
-	app := &appender{req: req, hasher: r.writer.Hasher(), names: r.names, senders: map[suspect.Sender]int{}}
+	app := &appender{req: req, hasher: r.writer.Hasher(), names: r.names, schedule: schedule, senders: map[suspect.Sender]int{}}
 	req.OnReject = app.reject
 	untranslated := app.translate(ctx, export.Metrics())
 	if ctx.Err() != nil {

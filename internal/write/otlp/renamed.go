@@ -24,12 +24,14 @@ func (s *scope) mayBeUpgraded(start, t int64) bool {
 }
 
 // mendClaims lets the point refute the ends that have been guessed for its series while its process ran. A series that an
-// upgrade has renamed keeps those from before it: they are where the former series takes over.
-func (p *point) mendClaims(upgraded int64) {
+// upgrade or a change of the promoted attributes has renamed keeps those from before that: they are where the former series takes over.
+func (p *point) mendClaims(upgraded, renamed int64) {
 	since := time.Unix(0, p.start).UnixMilli()
-	isRenamed := len(p.labels) > 0 && upgraded < p.t
-	if isRenamed && (since != 0 || p.t < upgraded+lookback.Milliseconds()) {
-		since = max(since, upgraded)
+	if len(p.labels) > 0 && upgraded < p.t {
+		renamed = max(renamed, upgraded)
+	}
+	if since != 0 || p.t < renamed+lookback.Milliseconds() {
+		since = max(since, renamed)
 	}
 	p.claim.Mended, p.claim.Since = true, since
 	p.bareClaim = batch.Claim{Mended: true, Since: since, Traits: p.claim.Traits & batch.Scraped}
@@ -42,7 +44,9 @@ func (a *appender) endRenamed(o overlaps) error {
 		it := &a.items[token]
 		p := it.point
 		if p != nil {
-			p.mendClaims(a.req.Upgraded())
+			p.mendClaims(a.req.Upgraded(), a.refutesFrom(p))
+			a.endUnpromoted(it)
+			a.askAboutSuccessors(token)
 		}
 		if a.req.MayFollowRelease(it.t, isNew) {
 			a.endFormer(token)

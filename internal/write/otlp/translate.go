@@ -148,11 +148,12 @@ func (a *appender) addPoint(h *header, m *metric) (*point, error) {
 	}
 	a.points = append(a.points, point{
 		metric: m, attributes: h.attributes, claim: m.claimOf(h, spelling), spelling: spelling,
-		exemplars: h.exemplars, t: h.t.AsTime().UnixMilli(), isMarker: h.isMarker,
+		exemplars: h.exemplars, t: int64(h.t) / 1e6, isMarker: h.isMarker,
 	})
 	p := &a.points[len(a.points)-1]
 	m.noteStart(p.claim.Start)
 	m.protect(p.attributes)
+	p.promoted = a.promotedBy(a.schedule.Index(p.t), m.resource)
 	a.keyPoint(p)
 	return p, nil
 }

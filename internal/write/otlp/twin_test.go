@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/config"
@@ -18,6 +20,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/suite"
+	"harborline.example/tidemark/internal/tenant/promote"
 	"harborline.example/tidemark/internal/write/routetest"
 )
 
@@ -61,6 +64,8 @@ func TestSeriesAreThoseOfPrometheusTranslator(t *testing.T) {
 		c, receiver := newCluster(t)
 		want := &reference{map[routetest.Sample]string{}, map[batch.Metadata]bool{}}
 		cfg := config.DefaultOTLPConfig
+		rule := promoteSome(t, rng, &cfg)
+		receiver.Promotions = always(promote.Schedule{{From: -renamingLasts, Rule: rule}})
 		choices := make([]int, 64)
 		for at := range 100 {
 			for range 1 + rng.IntN(2)*rng.IntN(len(choices)) {
@@ -77,6 +82,24 @@ func TestSeriesAreThoseOfPrometheusTranslator(t *testing.T) {
 			require.True(t, want.metadata[md], "%+v", md)
 		}
 	}
+}
+
+// promoteSome gives Prometheus' settings a random choice of attributes, and returns the same as a rule.
+func promoteSome(t *testing.T, rng *rand.Rand, cfg *config.OTLPConfig) promote.Rule {
+	names := slices.Concat(attributeNames, []string{serviceName, serviceNamespace, serviceInstance})
+	names = slices.DeleteFunc(names, func(string) bool { return rng.IntN(2) == 0 })
+	switch rng.IntN(3) {
+	case 0:
+		return promote.Rule{}
+	case 1:
+		cfg.PromoteResourceAttributes = names
+	default:
+		cfg.PromoteAllResourceAttributes = true
+		cfg.IgnoreResourceAttributes = names
+	}
+	rule, err := promote.NewRule(cfg.PromoteAllResourceAttributes, strings.Join(names, ","))
+	require.NoError(t, err)
+	return rule
 }
 
 // chooser makes a request from a list of choices. Only the values are random.

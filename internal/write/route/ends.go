@@ -70,6 +70,17 @@ func (r *Request) End(lset labels.Labels, t int64, point uint32) {
 	r.routeEnd(&seriesEnd{claim: claim, series: lset, t: t, v: v})
 }
 
+// EndSuccessor is End for a series that takes over from the token's only after t. Findings tells if it has done so already.
+func (r *Request) EndSuccessor(token uint32, lset labels.Labels, t int64) {
+	lset, err := r.scope.Store(lset)
+	if err != nil {
+		return
+	}
+	claim, v := batch.EndOfFormer(lset, 0)
+	claim.Since = t + 1
+	r.routeEnd(&seriesEnd{claim: claim, series: lset, token: token, t: t, v: v, isSuccessor: true})
+}
+
 // EndOtherVersions ends, at t, the series that other versions of lset's scope wrote before a process began. start is in
 // Unix nanoseconds.
 func (r *Request) EndOtherVersions(token uint32, lset labels.Labels, start, t int64) {
@@ -89,6 +100,8 @@ type Findings struct {
 	Beside []uint32
 	// Overtaken have later samples under the labels that an earlier release gave them.
 	Overtaken map[uint32]labels.Labels
+	// Succeeded have later samples in a series that was given to EndSuccessor.
+	Succeeded []uint32
 }
 
 // Findings follows Commit.
@@ -100,21 +113,28 @@ func (r *Request) noteFound(e *seriesEnd, cause batch.Cause) {
 		f.Beside = append(f.Beside, e.token)
 		return
 	}
+	if e.isSuccessor {
+		if cause == batch.Taken {
+			f.Succeeded = append(f.Succeeded, e.token)
+		}
+		return
+	}
 	r.w.foundFormer.Store(true)
 	if cause == batch.Taken {
 		f.Overtaken = withEntry(f.Overtaken, e.token, e.series)
 	}
 }
 
-// A seriesEnd is one call of End, EndFormer or EndOtherVersions.
+// A seriesEnd is one call of End, EndFormer, EndSuccessor or EndOtherVersions.
 type seriesEnd struct {
-	claim      *batch.Claim
-	series     labels.Labels
-	token      uint32 // of the sample that has caused it
-	t          int64
-	v          float64
-	turnedAway bool // in the last round, by a shard whose metric was moving, or that lacked evidence
-	counted    bool // in the request's size
+	claim       *batch.Claim
+	series      labels.Labels
+	token       uint32 // of the sample that has caused it
+	t           int64
+	v           float64
+	turnedAway  bool // in the last round, by a shard whose metric was moving, or that lacked evidence
+	counted     bool // in the request's size
+	isSuccessor bool
 }
 
 // routeEnd adds an end for each shard that can hold a series which it concerns.
