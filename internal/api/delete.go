@@ -32,6 +32,10 @@ func (s *Server) mountDeletion() {
 
 func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 	p := readParams(w, r)
+	p.fail(s.memory.holdForm(p, maxDeletionDelay/3))
+	if p.err != nil { // Compiling the selectors is what takes the memory.
+		return sendFailure(w, classify(p.err))
+	}
 	l, err := s.lookup(p)
 	p.check("match[]", err)
 	now := s.cfg.Now()

@@ -100,6 +100,7 @@ func (s *Server) serveRead(h readHandler, kind routeKind, w http.ResponseWriter,
 		status = sendFailure(w, classify(fmt.Errorf("unexpected error: %v", cause)))
 	}()
 	p := readParams(w, r)
+	p.fail(s.memory.holdForm(p, memoryWait))
 	timeout := p.timeout()
 	if kind == queryRoute && timeout > maxTimeout {
 		var stop context.CancelFunc

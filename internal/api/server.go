@@ -29,6 +29,7 @@ import (
 	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/write/otlp"
 	"harborline.example/tidemark/internal/write/remotewrite"
@@ -84,6 +85,9 @@ type Config struct {
 	SlowQuery time.Duration
 	// OpenFiles is the process' limit, of which reads leave a quarter to writes and to the cluster. 0 is none.
 	OpenFiles int64
+	// Memory is the process' --memory, and Budget says how much of that is free. They may be 0 and nil.
+	Memory int64
+	Budget *memory.Budget
 	// Now is the time of a federation, and of an instant query that names none. If CheckNow is set and fails, those are refused.
 	Now        func() time.Time
 	CheckNow   func() error
@@ -98,6 +102,7 @@ type Server struct {
 	cfg      Config
 	mux      *http.ServeMux
 	guard    *guard
+	memory   requestMemory
 	parser   parser.Parser
 	receiver *remotewrite.Receiver
 	otlp     *otlp.Receiver
@@ -143,6 +148,7 @@ func New(cfg Config) *Server {
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
 		}, []string{"handler"}),
 	}
+	s.memory = newRequestMemory(cfg.Budget, cfg.Memory)
 	s.replies.New = newReply
 	s.federateTools.New = newFederateTools
 	s.mountOperations()
@@ -220,6 +226,12 @@ func (s *Server) mount(pattern string, scope Scope, serves audience, h http.Hand
 		}
 		if scope != Read { // Only forms and headers have no account of their own.
 			intake.From(r.Context()).Pause()
+		}
+		if scope != Write && serves == anyTenant { // Writes have their own pools, and an operator must see why the process is full.
+			if err := s.memory.admit(r.Context()); err != nil {
+				SendError(w, err)
+				return
+			}
 		}
 		h.ServeHTTP(w, r)
 	})

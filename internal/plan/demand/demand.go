@@ -123,7 +123,7 @@ func New(cfg Config) *Table {
 	sizes, _ := simplelru.NewLRU[string, measurement](maxTemplates, nil) // it fails only for a size below 1
 	counts, _ := simplelru.NewLRU[string, int64](maxTemplates, nil)
 	return &Table{
-		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates, sizes: sizes, counts: counts,
+		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(cfg.Memory), templates: templates, sizes: sizes, counts: counts,
 		backlog: make(chan unmet, maxBacklog), pending: map[string]*pendingNeed{}, hits: map[plan.ID]*Hit{}, totals: map[plan.ID]*total{},
 		glimpses: map[Glimpse]*pendingNeed{},
 	}

@@ -6,14 +6,14 @@ import (
 )
 
 const (
-	seenBuckets = 1 << 20
-	seenWays    = 4
+	seenBytes = 32 << 20
+	seenWays  = 4
 	// A slot is forgotten once it has gone unused for seenLife ticks, which is a little over five minutes.
 	seenTick = 30 * second
 	seenLife = 11
 )
 
-// seen counts recent requests per shape in 32 MiB, of which only the pages in use are resident. It holds about four
+// seen counts recent requests per shape in up to 32 MiB, of which only the pages in use are resident. It holds about four
 // million shapes, which is five minutes of 10,000 new ones a second, and drops the least recent first.
 // One goroutine at a time may add, and any may count meanwhile.
 type seen struct {
@@ -31,15 +31,21 @@ func unpack(v uint64) seenSlot { return seenSlot{uint32(v >> 32), uint16(v >> 16
 
 func (s seenSlot) pack() uint64 { return uint64(s.tag)<<32 | uint64(s.tick)<<16 | uint64(s.count) }
 
-func newSeen() seen {
-	return seen{seed: maphash.MakeSeed(), slots: make([]atomic.Uint64, seenBuckets*seenWays)}
+// newSeen takes less than seenBytes if that is over half of the memory given, which may be 0 for no bound.
+func newSeen(memory int64) seen {
+	const bucketBytes = 8 * seenWays
+	buckets := seenBytes / bucketBytes
+	for memory > 0 && buckets > 1 && int64(buckets)*bucketBytes > memory/2 {
+		buckets /= 2
+	}
+	return seen{seed: maphash.MakeSeed(), slots: make([]atomic.Uint64, buckets*seenWays)}
 }
 
 // find returns the slot that key has or should take, and the value that it has as of now.
 func (s seen) find(key string, now int64) (*atomic.Uint64, seenSlot) {
 	h, tick := maphash.String(s.seed, key), uint16(now/seenTick)
 	fresh := seenSlot{tag: uint32(h>>32) | 1, tick: tick}
-	bucket := s.slots[h%seenBuckets*seenWays:][:seenWays]
+	bucket := s.slots[(h*seenWays)&uint64(len(s.slots)-1):][:seenWays]
 	victim, oldest := &bucket[0], unpack(bucket[0].Load())
 	for i := range bucket {
 		slot := unpack(bucket[i].Load())

@@ -111,6 +111,8 @@ func (p *Process) grants(fromFlags api.Keyring, token string) []api.Grant {
 func (p *Process) API(cfg api.Config) *api.Server {
 	cfg.Logger = p.Logger
 	cfg.Registerer = p.Registry
+	cfg.Memory = p.Memory
+	cfg.Budget = p.Budget
 	if p.HTTP.guarded() {
 		fromFlags := p.HTTP.Tokens.Keyring()
 		cfg.Grants = func(token string) []api.Grant { return p.grants(fromFlags, token) }
