@@ -121,8 +121,7 @@ func (s *Store) pickLocalMerge(files []*shardfile.File, floor int64) []*shardfil
 	if keep := s.tier.LocalRetention(); keep > 0 {
 		span = min(span, float64(keep.Milliseconds())/localShare)
 	}
-	limits := shardfile.Limits{Span: span, Memory: s.mergeMemory(len(files))}
-	return shardfile.PickMerge(files, limits, s.fileBudget(), func(f *shardfile.File) bool { return !f.Remote() })
+	return shardfile.PickMerge(files, span, s.fileBudget(), func(f *shardfile.File) bool { return !f.Remote() })
 }
 
 func (sh *Shard) merge(inputs []*shardfile.File, floor int64, dense bool) error {
@@ -134,7 +133,7 @@ func (sh *Shard) merge(inputs []*shardfile.File, floor int64, dense bool) error 
 	if dense {
 		write = segment.MergeDense
 	}
-	path, seg, err := sh.store.spool(func(out io.Writer) error { return write(sh.ctx, out, segments, floor) })
+	path, seg, err := sh.store.spool(func(out io.Writer) error { return write(sh.ctx, out, segments, floor, sh.store.maxMerge) })
 	if sh.ctx.Err() != nil && err != nil {
 		return ErrClosed
 	}

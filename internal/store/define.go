@@ -149,6 +149,7 @@ func (st *state) add(s *life, d *definition, seriesSlot uint32, first int64) (sl
 // recall returns what earlier lives have left under the keys that are not live, with the labels that they had.
 func (sh *Shard) recall(ds *definitions) map[segment.Key]*pastLife {
 	found, filedSince := map[segment.Key]*pastLife{}, map[string]int64{} // by metric: when the first of its lives ended
+	var filed []int                                                      // in ds
 	for i, key := range ds.keys {
 		if i%viewLen == 0 {
 			sh.live.warmKeys(ds.keys[i:min(i+viewLen, len(ds.keys))])
@@ -176,41 +177,46 @@ func (sh *Shard) recall(ds *definitions) map[segment.Key]*pastLife {
 		if isStream {
 			continue
 		}
+		filed = append(filed, i)
 		if since, seen := filedSince[d.name]; span.MaxT >= sh.floor && (!seen || span.MaxT < since) {
 			filedSince[d.name] = span.MaxT
 		}
 	}
-	if len(filedSince) > 0 {
-		sh.identify(found, filedSince)
+	if len(filed) == 0 {
+		return found
 	}
-	return found
-}
-
-// identify gives the series that were found in files the labels and the turns that catalogs have for them. A catalog is not
-// ordered by key, so it is read once for all the series of a metric.
-func (sh *Shard) identify(found map[segment.Key]*pastLife, filedSince map[string]int64) {
-	notes := map[segment.Key]string{}
-	for name, since := range filedSince {
-		for _, f := range sh.files {
-			err := f.Identify(name, since, func(key segment.Key, newest int64, note string) *labels.Labels {
-				r := found[key]
-				if r == nil || sh.limbo[key.Metric()][key] != nil {
-					return nil
-				}
-				if note > notes[key] {
-					notes[key] = strings.Clone(note)
-					r.choice = pairs.ListedChoice(note)
-					r.newest = max(r.newest, newest) // A delayed marker is in no file.
-				}
-				if r.newest != newest {
-					return nil
-				}
-				return &r.lset
-			})
+	notes := make([]string, len(filed))
+	for _, f := range sh.files {
+		lookup := f.Lookup()
+		for k, i := range filed {
+			since, isRetained := filedSince[ds.list[i].name]
+			if !isRetained || f.Retired.MaxT < since {
+				continue
+			}
+			err := lookup.Find(ds.keys[i], func(p *segment.Page, row byte) { found[ds.keys[i]].identify(p, row, since, &notes[k]) })
 			if err != nil {
 				sh.err = err
 			}
 		}
+		lookup.Release()
+	}
+	return found
+}
+
+// identify takes the labels and the turns from a row that lists the series, unless that life ended before since. note is the
+// greatest of the rows so far.
+func (r *pastLife) identify(p *segment.Page, row byte, since int64, note *string) {
+	_, life := p.Life(row)
+	if life.MaxT < since {
+		return
+	}
+	if listed := p.Note(row); listed > *note {
+		*note = strings.Clone(listed)
+		r.choice = pairs.ListedChoice(listed)
+		r.newest = max(r.newest, life.MaxT) // A delayed marker is in no file.
+	}
+	if r.newest == life.MaxT {
+		r.lset = p.Labels(row)
 	}
 }
 

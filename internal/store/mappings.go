@@ -1,9 +1,6 @@
 package store
 
-import (
-	"fmt"
-	"math"
-)
+import "fmt"
 
 // Each file is mapped, and the kernel limits a process's mappings. Past that limit Go's own allocator fails too.
 const (
@@ -17,15 +14,6 @@ const (
 // for deleted files that the collector has yet to unmap.
 func (s *Store) fileBudget() int {
 	return int(min(max(s.maxMappings/4*3/max(s.shards.Load(), 1), minFiles), maxFiles))
-}
-
-// mergeMemory returns the memory that a merge may take in a shard with so many files. Under churn the shard keeps more files than
-// its budget instead, unless the mappings run short.
-func (s *Store) mergeMemory(files int) int64 {
-	if files > s.fileBudget() && s.Stats().Files > s.maxMappings/2 {
-		return math.MaxInt64
-	}
-	return s.maxMerge
 }
 
 // Cramped returns an error if the kernel allows too few mappings for the shards that are open.

@@ -48,7 +48,7 @@ func (c *capture) pack(out io.Writer) error {
 		}
 		clock.Tick()
 	}
-	return p.w.Finish(c.catalog())
+	return c.finish(p.w)
 }
 
 // byStrip visits the series of each strip, in the order of their sources. Siblings are mostly neighbours already, so it sorts runs of them.
@@ -93,20 +93,23 @@ func (c *capture) byStrip() iter.Seq[[]written] {
 	}
 }
 
-// catalog returns the entries of the captured retirees.
-func (c *capture) catalog() (retired []segment.Entry) {
-	slices.SortFunc(c.retirees, compareRetirees)
-	retired = make([]segment.Entry, 0, len(c.retirees))
-	for _, r := range c.retirees {
+// finish ends a file with the catalog of the captured retirees.
+func (c *capture) finish(w *segment.Writer) error {
+	listed := slices.DeleteFunc(slices.Clone(c.retirees), func(r *retiree) bool { return r.is(aStream) })
+	slices.SortFunc(listed, func(a, b *retiree) int {
+		if order := segment.CompareInCatalog(a.key, a.newest, b.key, b.newest); order != 0 {
+			return order
+		}
+		return compareRetirees(a, b)
+	})
+	return w.FinishInOrder(len(listed), func(i int) segment.Key { return listed[i].key }, func(i int) segment.Entry {
+		r := listed[i]
 		e := r.entry()
 		if r.choice != nil {
 			e.Note = r.choice.CatalogNote(r.retiredAt)
 		}
-		if !r.is(aStream) {
-			retired = append(retired, e)
-		}
-	}
-	return retired
+		return e
+	})
 }
 
 // addSiblings writes the series of one strip. Those that share a table in memory share a strip in the file, in the same lanes.

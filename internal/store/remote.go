@@ -78,7 +78,7 @@ func (d diskForRemote) OpenSegment(path string) (*segment.Segment, error) {
 }
 func (d diskForRemote) Reserve(files []*shardfile.File) (func(), bool) { return d.s.reserve(files) }
 func (d diskForRemote) SpareBytes() int64                              { return d.s.spareBytes() }
-func (d diskForRemote) MergeMemory(files int) int64                    { return d.s.mergeMemory(files) }
+func (d diskForRemote) MergeMemory() int64                             { return d.s.maxMerge }
 func (d diskForRemote) FileBudget() int                                { return d.s.fileBudget() }
 func (d diskForRemote) AllCold(some, files []*shardfile.File) bool     { return d.s.allCold(some, files) }
 func (d diskForRemote) Compress(dst, data []byte) []byte               { return d.s.encoder.EncodeAll(data, dst) }

@@ -47,32 +47,21 @@ func TestASelectionOfSeriesThatJustRetiredCountsWhatItHolds(t *testing.T) {
 	runtime.KeepAlive(builtTheIndex)
 }
 
-func TestFilesMergeOnlyWhileTheirRetiredSeriesFitInMemory(t *testing.T) {
-	const files, perFile = 48, 600 // Over 60 kB of a catalog count, and 48 files are over a shard's budget.
-	for _, c := range []struct {
-		memory, mappings int64
-		least, most      int64
-	}{
-		{memory: 1 << 30, least: 1, most: 6},
-		{memory: 9 << 19, least: files / 5, most: files/4 + 3},
-		{memory: 1 << 19, least: files, most: files},
-		{memory: 1 << 19, mappings: 60, least: 1, most: 40},
-	} {
-		s, err := store.Open(t.TempDir(), store.Options{MaxMergeBytes: c.memory, MaxMappings: c.mappings})
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, s.Close()) })
-		sh := storetest.Open(t, s, 0)
-		for i := range files {
-			retireRunaway(sh, i*perFile, (i+1)*perFile, 100)
-			sh.Flush()
-			require.NoError(t, sh.Compact())
-		}
-		require.GreaterOrEqual(t, sh.Usage().Files, c.least, "%+v", c)
-		require.LessOrEqual(t, sh.Usage().Files, c.most, "%+v", c)
-		all, err := sh.Selection(nil, math.MinInt64, math.MaxInt64).Next(nil, math.MaxInt32)
-		require.NoError(t, err)
-		require.Len(t, all, files*perFile)
+func TestFilesMergeHoweverLittleMemoryTheirRetiredSeriesMayTake(t *testing.T) {
+	const files, perFile = 16, 600
+	s, err := store.Open(t.TempDir(), store.Options{MaxMergeBytes: 1 << 19})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, s.Close()) })
+	sh := storetest.Open(t, s, 0)
+	for i := range files {
+		retireRunaway(sh, i*perFile, (i+1)*perFile, 100)
+		sh.Flush()
+		require.NoError(t, sh.Compact())
 	}
+	require.Equal(t, int64(1), sh.Usage().Files)
+	all, err := sh.Selection(nil, math.MinInt64, math.MaxInt64).Next(nil, math.MaxInt32)
+	require.NoError(t, err)
+	require.Len(t, all, files*perFile)
 }
 
 func TestAQuietShardLetsGoOfTheLabelsOfAnotherShardsRunaway(t *testing.T) {

@@ -52,7 +52,7 @@ type Options struct {
 	CacheBytes int64
 	// MaxOffloadBytes is the memory through which files may leave a disk that has no room to spare. 0 is 1 GiB.
 	MaxOffloadBytes int64
-	// MaxMergeBytes is the memory that one merge may take for the retired series of its files. 0 is no limit.
+	// MaxMergeBytes is the memory that one merge may take for the labels of retired series. With less it reads them more often. 0 is no limit.
 	MaxMergeBytes int64
 	// Waiting, if set, is called when a read begins to wait for the bucket, and done when it goes on.
 	Waiting func() (done func())

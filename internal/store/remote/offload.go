@@ -97,11 +97,11 @@ func (k *Keeper) pickOffload(files, taken []*shardfile.File, p *Published) []*sh
 	isDue := func(f *shardfile.File) bool {
 		return isFree(f) && !f.Remote() && covers(p.Horizon, f.Holding().Stretch)
 	}
-	limits := shardfile.Limits{Span: shardfile.MergeSpan(files, p.Floor), Memory: k.tier.disk.MergeMemory(len(files))}
+	span := shardfile.MergeSpan(files, p.Floor)
 	if i := slices.IndexFunc(files, isDue); i >= 0 && k.tier.LocalRetention() > 0 {
-		return files[i : i+max(len(shardfile.LongestRun(files[i:], limits, isDue)), 1)]
+		return files[i : i+max(len(shardfile.LongestRun(files[i:], span, isDue)), 1)]
 	}
-	if run := shardfile.PickMerge(files, limits, k.tier.disk.FileBudget(), func(f *shardfile.File) bool { return isFree(f) && f.Remote() }); len(run) > 0 {
+	if run := shardfile.PickMerge(files, span, k.tier.disk.FileBudget(), func(f *shardfile.File) bool { return isFree(f) && f.Remote() }); len(run) > 0 {
 		return run
 	}
 	if i := slices.IndexFunc(files, func(f *shardfile.File) bool { return isFree(f) && f.Masked() }); i >= 0 {
@@ -122,7 +122,7 @@ func (k *Keeper) makeOffer(ctx context.Context, w workspace, inputs []*shardfile
 	var draft *segment.Draft
 	hash := sha256.New()
 	samples, err := w.spool(func(out io.Writer) (err error) {
-		draft, err = segment.MergeForBucket(ctx, io.MultiWriter(out, hash), segments, floor, dense)
+		draft, err = segment.MergeForBucket(ctx, io.MultiWriter(out, hash), segments, floor, k.tier.disk.MergeMemory(), dense)
 		return err
 	})
 	if err != nil {

@@ -49,8 +49,8 @@ type Disk interface {
 	SpareBytes() int64
 	// FileBudget is how many remote files a shard may keep.
 	FileBudget() int
-	// MergeMemory is shardfile.Limits.Memory for a shard with so many files.
-	MergeMemory(files int) int64
+	// MergeMemory is what segment.Merge may take.
+	MergeMemory() int64
 	// AllCold reports whether some of a shard's files are all old enough to be packed densely.
 	AllCold(some, files []*shardfile.File) bool
 

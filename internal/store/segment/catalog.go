@@ -1,9 +1,7 @@
 package segment
 
 import (
-	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -61,40 +59,18 @@ func pageKey(metric uint32, maxt int64, serial int) Key {
 	return Key{uint64(metric)<<32 | t>>32, t<<32 | uint64(uint32(serial))}
 }
 
-// addCatalog keeps the order of siblings that ended together.
-func (w *Writer) addCatalog(rows []Entry) {
-	slices.SortStableFunc(rows, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.Key.Metric(), b.Key.Metric()), cmp.Compare(a.MaxT, b.MaxT), cmp.Compare(a.Key.Source(), b.Key.Source()))
-	})
-	var body []byte
-	for serial := 0; len(rows) > 0; serial++ {
-		n := firstPageLen(rows)
-		for _, row := range rows[:n] {
-			w.retired.widen(row.MinT, row.MaxT)
-		}
-		k := pageKey(rows[0].Key.Metric(), rows[n-1].MaxT, serial)
-		body = appendPage(body[:0], rows[:n])
-		w.pages = w.addBody(w.pages, k, body)
-		rows = rows[n:]
-	}
-}
-
-// firstPageLen returns how many of a catalog's rows go on its first page.
-func firstPageLen(rows []Entry) (n int) {
-	for n < min(len(rows), pageRows) && rows[n].Key.Metric() == rows[0].Key.Metric() {
-		n++
-	}
-	return n
-}
-
 // addBody writes some bytes with their checksum, and appends their entry to those of a table.
 func (w *Writer) addBody(entries []byte, k Key, body []byte) []byte {
 	entries = w.appendOffset(k.append(entries), w.size())
+	w.writeBody(k, body)
+	return entries
+}
+
+func (w *Writer) writeBody(k Key, body []byte) {
 	w.buf = wire.AppendBytes(binary.LittleEndian.AppendUint32(w.buf, wire.Checksum(body)^k.seed()), body)
 	if len(w.buf) >= flushSize {
 		w.flush()
 	}
-	return entries
 }
 
 // body returns what addBody wrote for entry i of a table.
@@ -106,42 +82,6 @@ func (s *Segment) body(t *table, i int) ([]byte, error) {
 		return nil, block.ErrCorrupt
 	}
 	return body, nil
-}
-
-// appendPage stores labels by column: each distinct value once, and a byte for each row.
-func appendPage(dst []byte, rows []Entry) []byte {
-	type dictionary struct {
-		codeOf        map[string]byte
-		codes, values []byte
-	}
-	var mint, maxt block.Column
-	places := make([]byte, len(rows))
-	columns := map[string]*dictionary{placeColumn: {codes: places}}
-	dst = append(dst, byte(len(rows)))
-	for i, row := range rows {
-		dst, mint[i], maxt[i] = row.Key.append(dst), row.MinT, row.MaxT
-		places[i] = byte(row.Place)
-		add := func(l labels.Label) {
-			d := columns[l.Name]
-			if d == nil {
-				d = &dictionary{codeOf: map[string]byte{}, codes: make([]byte, len(rows))}
-				columns[l.Name] = d
-			}
-			if d.codeOf[l.Value] == 0 {
-				d.codeOf[l.Value], d.values = byte(len(d.codeOf)+1), wire.AppendString(d.values, l.Value)
-			}
-			d.codes[i] = d.codeOf[l.Value]
-		}
-		row.Labels.Range(add)
-		if row.Note != "" {
-			add(labels.Label{Name: noteColumn, Value: row.Note})
-		}
-	}
-	dst = block.AppendWholeColumn(block.AppendWholeColumn(dst, mint[:len(rows)]), maxt[:len(rows)])
-	for _, name := range slices.Sorted(maps.Keys(columns)) {
-		dst = wire.AppendBytes(append(wire.AppendString(dst, name), columns[name].codes...), columns[name].values)
-	}
-	return dst
 }
 
 // Page is a decoded page of a catalog. It points into the mapping, so it may be read only while it is being visited.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"maps"
 	"math"
+	"math/bits"
 	"runtime/debug"
 	"slices"
 
@@ -56,15 +56,29 @@ func (l *lives) add(r Range) {
 	}
 }
 
-// append encodes their union.
-func (l lives) append(dst []byte) []byte {
+// addCompactly is add for a list that may get the same ranges again and again, such as a namespace's for each metric.
+func (l *lives) addCompactly(r Range) {
+	if n := len(*l); n == cap(*l) && n >= 4 {
+		union := l.union()
+		*l = slices.Grow(union, len(union))
+	}
+	l.add(r)
+}
+
+// union spends l.
+func (l lives) union() lives {
 	slices.SortFunc(l, func(a, b Range) int { return cmp.Compare(a.MinT, b.MinT) })
 	union := l[:0]
 	for _, r := range l {
 		union.add(r)
 	}
+	return union
+}
+
+// append encodes their union.
+func (l lives) append(dst []byte) []byte {
 	var previous int64
-	for _, r := range union {
+	for _, r := range l.union() {
 		dst = binary.AppendVarint(dst, r.MinT-previous)
 		dst = binary.AppendVarint(dst, r.MaxT-r.MinT)
 		previous = r.MaxT
@@ -97,48 +111,71 @@ type presence struct {
 	pages pageRuns
 }
 
-// presenceByLabel takes the rows of a catalog in their order. It is quickest if siblings are neighbours.
-func presenceByLabel(rows []Entry) (all map[string]map[string]*presence, pages int) {
-	all = map[string]map[string]*presence{}
-	presenceOf := func(label, value string) *presence {
-		if all[label] == nil {
-			all[label] = map[string]*presence{}
-		}
-		p := all[label][value]
-		if p == nil {
-			p = new(presence)
-			all[label][value] = p
-		}
-		return p
+// presences has those of the values whose hashes are in one of several equal ranges.
+type presences struct {
+	byLabel       map[string]map[string]*presence
+	share, shares uint64
+	spare         []presence
+}
+
+func newPresences(share, shares int) *presences {
+	return &presences{byLabel: map[string]map[string]*presence{}, share: uint64(share), shares: uint64(shares)}
+}
+
+func (ps *presences) valuesOf(label string) map[string]*presence {
+	if ps.byLabel[label] == nil {
+		ps.byLabel[label] = map[string]*presence{}
 	}
-	type known struct {
-		labels.Label
-		ofName, ofValue *presence
+	return ps.byLabel[label]
+}
+
+// of returns nil for a value of another share.
+func (ps *presences) of(values map[string]*presence, value hashedText) *presence {
+	if share, _ := bits.Mul64(value.hash, ps.shares); share != ps.share {
+		return nil
 	}
-	var previous []known // by position, in the row before
-	for pageEnd, n := 0, 0; n < len(rows); n++ {
-		if n == pageEnd {
-			pageEnd += firstPageLen(rows[n:])
-			pages++
+	p := values[value.text]
+	if p == nil {
+		if len(ps.spare) == 0 {
+			ps.spare = make([]presence, 64)
 		}
-		row, i := &rows[n], 0
-		row.Labels.Range(func(l labels.Label) {
-			if i == len(previous) {
-				previous = append(previous, known{})
+		p, ps.spare = &ps.spare[0], ps.spare[1:]
+		values[value.text] = p
+	}
+	return p
+}
+
+func (ps *presences) addPage(d *pageDraft) {
+	names := ps.valuesOf(LabelNames)
+	var byCode [pageRows + 1]*presence
+	for _, c := range d.columns {
+		if c.name == placeColumn || c.name == noteColumn {
+			continue
+		}
+		ofName, values := ps.of(names, hashedText{xxh3.HashString(c.name), c.name}), ps.valuesOf(c.name)
+		for i, value := range c.values {
+			p := ps.of(values, value)
+			if p != nil {
+				p.pages.add(pageRun{d.serial, d.serial + 1})
 			}
-			k := &previous[i]
-			if k.ofName == nil || k.Name != l.Name {
-				*k = known{l, presenceOf(LabelNames, l.Name), presenceOf(l.Name, l.Value)}
-			} else if k.Value != l.Value {
-				*k = known{l, k.ofName, presenceOf(l.Name, l.Value)}
+			byCode[i+1] = p
+		}
+		last, lastCode := NoTimes(), byte(0)
+		for row, code := range c.codes[:d.rows] {
+			life := Range{d.mint[row], d.maxt[row]}
+			if code == 0 || (code == lastCode && life == last) {
+				continue
 			}
-			k.ofName.lives.add(row.Range)
-			k.ofValue.lives.add(row.Range)
-			k.ofValue.pages.add(pageRun{pages - 1, pages})
-			i++
-		})
+			if ofName != nil && life != last {
+				ofName.lives.addCompactly(life)
+			}
+			if p := byCode[code]; p != nil {
+				p.lives.addCompactly(life)
+			}
+			last = life
+			lastCode = code
+		}
 	}
-	return all, pages
 }
 
 type hashedText struct {
@@ -171,54 +208,78 @@ func digestOf(texts []hashedText) (d Digest) {
 	return d
 }
 
-// addLabelIndex returns the value of labelIndexField. It writes no index if the hashes of two labels' names collide.
-func (w *Writer) addLabelIndex(rows []Entry) (section []byte) {
-	all, pages := presenceByLabel(rows)
-	ofLists := map[string]bool{}
-	for _, label := range slices.Collect(maps.Keys(all)) {
-		if pages >= leastListedPages && label != LabelNames {
-			ofLists[pagesLabel(label)] = true
-			all[pagesLabel(label)] = all[label]
+// labelIndexWriter writes the blocks of one share of the values after another, in the order of their hashes.
+type labelIndexWriter struct {
+	blocks         []entry
+	labels         map[uint64]string // by hash
+	collides       bool              // the hashes of two labels' names do
+	names, metrics []hashedText
+	body, encoded  []byte
+}
+
+func (x *labelIndexWriter) add(w *Writer, ps *presences, withPageLists bool) {
+	for _, label := range byHash(ps.byLabel) {
+		all := ps.byLabel[label.text]
+		values := byHash(all)
+		x.addBlocks(w, label.text, values, func(value hashedText) {
+			x.body = wire.AppendString(x.body, value.text)
+			x.encoded = all[value.text].lives.append(x.encoded[:0])
+		})
+		if withPageLists && label.text != LabelNames {
+			x.addBlocks(w, pagesLabel(label.text), values, func(value hashedText) {
+				tag := tagOf(value.hash)
+				x.body = wire.AppendBytes(x.body, tag[:])
+				x.encoded = all[value.text].pages.append(x.encoded[:0])
+			})
+		}
+		switch label.text {
+		case LabelNames:
+			x.names = append(x.names, values...)
+		case NameLabel:
+			x.metrics = append(x.metrics, values...)
 		}
 	}
-	names := byHash(all)
-	for i := 1; i < len(names); i++ {
-		if names[i].hash == names[i-1].hash {
-			return nil
-		}
+}
+
+// addBlocks writes some values of a label. encode appends a value to x.body, and sets x.encoded to what follows it.
+func (x *labelIndexWriter) addBlocks(w *Writer, label string, values []hashedText, encode func(hashedText)) {
+	k := Key{Hi: xxh3.HashString(label)}
+	if other, seen := x.labels[k.Hi]; seen && other != label {
+		x.collides = true
 	}
-	var entries, body, encoded []byte
-	for _, name := range names {
-		values := byHash(all[name.text])
-		for len(values) > 0 {
-			body = wire.AppendString(body[:0], name.text)
-			k := Key{Hi: name.hash}
-			for more := true; more; {
-				value := values[0]
-				if p := all[name.text][value.text]; ofLists[name.text] {
-					tag := tagOf(value.hash)
-					body = wire.AppendBytes(body, tag[:])
-					encoded = p.pages.append(encoded[:0])
-				} else {
-					body = wire.AppendString(body, value.text)
-					encoded = p.lives.append(encoded[:0])
-				}
-				body = wire.AppendBytes(body, encoded)
-				k.Lo = value.hash
-				values = values[1:]
-				more = len(values) > 0 && (len(body) < labelBlockBytes || values[0].hash == k.Lo)
-			}
-			entries = w.addBody(entries, k, body)
-		}
+	if x.labels == nil {
+		x.labels = map[uint64]string{}
 	}
-	if len(entries) == 0 {
+	x.labels[k.Hi] = label
+	for len(values) > 0 {
+		x.body = wire.AppendString(x.body[:0], label)
+		for more := true; more; {
+			encode(values[0])
+			x.body = wire.AppendBytes(x.body, x.encoded)
+			k.Lo = values[0].hash
+			values = values[1:]
+			more = len(values) > 0 && (len(x.body) < labelBlockBytes || values[0].hash == k.Lo)
+		}
+		x.blocks = append(x.blocks, entry{k, w.size()})
+		w.writeBody(k, x.body)
+	}
+}
+
+// finish returns the value of labelIndexField. There is no index if the hashes of two labels' names collide.
+func (x *labelIndexWriter) finish(w *Writer) (section []byte) {
+	if x.collides || len(x.blocks) == 0 {
 		return nil
 	}
+	slices.SortFunc(x.blocks, func(a, b entry) int { return a.key.Compare(b.key) })
+	var entries []byte
+	for _, e := range x.blocks {
+		entries = w.appendOffset(e.key.append(entries), e.at)
+	}
 	section = w.appendOffset(nil, w.size())
-	section = binary.LittleEndian.AppendUint32(section, uint32(len(entries)/entrySize))
+	section = binary.LittleEndian.AppendUint32(section, uint32(len(x.blocks)))
 	w.addTable(entries)
-	for _, label := range []string{LabelNames, NameLabel} {
-		digest := digestOf(byHash(all[label]))
+	for _, values := range [][]hashedText{x.names, x.metrics} {
+		digest := digestOf(values)
 		section = append(section, digest[:]...)
 	}
 	return section

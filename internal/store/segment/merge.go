@@ -16,55 +16,41 @@ import (
 )
 
 // Merge writes one segment that holds all of the inputs' samples and retired series from floor on. The newest input comes last.
-func Merge(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) error {
-	return NewWriter(out).merge(ctx, inputs, floor)
+// Besides 27 bytes a series, it takes about so much memory for the labels of the retired ones.
+func Merge(ctx context.Context, out io.Writer, inputs []*Segment, floor, memory int64) error {
+	return NewWriter(out).merge(ctx, inputs, floor, memory)
 }
 
-// MergeMemory is about the memory that merging s takes. Samples pass through, but each retired series is held with all its labels
-// until the end. That is 4 times what it takes in the catalog if its labels are its own, and 20 times if they are a pod's.
-func (s *Segment) MergeMemory() int64 { return 16 * s.catalogBytes }
-
 // MergeDense is Merge into a file that is Dense.
-func MergeDense(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) error {
+func MergeDense(ctx context.Context, out io.Writer, inputs []*Segment, floor, memory int64) error {
 	w := NewWriter(out)
 	w.makeDenseFrom(inputs)
-	return w.merge(ctx, inputs, floor)
+	return w.merge(ctx, inputs, floor, memory)
 }
 
 func (w *Writer) makeDenseFrom(inputs []*Segment) {
 	w.makeDense(slices.ContainsFunc(inputs, func(s *Segment) bool { return !s.Dense }))
 }
 
-func (w *Writer) merge(ctx context.Context, inputs []*Segment, floor int64) error {
-	retired, err := w.addAll(ctx, inputs, floor)
+func (w *Writer) merge(ctx context.Context, inputs []*Segment, floor, memory int64) error {
+	retired, err := w.addAll(ctx, inputs, floor, memory)
 	if err != nil {
 		return err
 	}
-	return w.Finish(retired)
+	return w.finish(retired)
 }
 
 // addAll writes the inputs' samples from floor on, and returns their retired series.
-func (w *Writer) addAll(ctx context.Context, inputs []*Segment, floor int64) (retired []Entry, err error) {
+func (w *Writer) addAll(ctx context.Context, inputs []*Segment, floor, memory int64) (retired catalogSource, err error) {
 	defer inputs[0].guard(debug.SetPanicOnFault(true), &err)
 	defer runtime.KeepAlive(inputs)
+	if retired, err = mergedSource(ctx, inputs, floor, memory); err != nil {
+		return catalogSource{}, err
+	}
+	most := slices.MaxFunc(inputs, func(a, b *Segment) int { return a.records.len() - b.records.len() }).records.len()
+	w.Expect(most + most/16 + retired.rows)
 	m := merger{w: w, inputs: inputs, floor: floor, next: make([]int, len(inputs)), records: make([]block.Record, len(inputs))}
-	if err := m.mergeSources(ctx); err != nil {
-		return nil, err
-	}
-	at := map[Key]int{}
-	for _, s := range inputs {
-		err := s.Select(nil, floor, math.MaxInt64, func(e Entry) {
-			if i, seen := at[e.Key]; seen {
-				retired[i].Absorb(e.Range, e.Note)
-			} else {
-				at[e.Key], retired = len(retired), append(retired, e)
-			}
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return retired, nil
+	return retired, m.mergeSources(ctx)
 }
 
 // merger merges samples a source at a time. It first gives each series a lane of a strip, or none, and then writes them.

@@ -48,18 +48,18 @@ func (w *Writer) endPart() {
 // Draft is a stub that has yet to be written.
 type Draft struct {
 	parts   []byte
-	retired []Entry
+	retired catalogSource
 	totals  totalsSection
 }
 
 // MergeForBucket is Merge or MergeDense for the samples of a remote file.
-func MergeForBucket(ctx context.Context, out io.Writer, inputs []*Segment, floor int64, dense bool) (*Draft, error) {
+func MergeForBucket(ctx context.Context, out io.Writer, inputs []*Segment, floor, memory int64, dense bool) (*Draft, error) {
 	w := NewWriter(out)
 	w.parts = new(partWriter)
 	if dense {
 		w.makeDenseFrom(inputs)
 	}
-	retired, err := w.addAll(ctx, inputs, floor)
+	retired, err := w.addAll(ctx, inputs, floor, memory)
 	if err != nil {
 		return nil, err
 	}

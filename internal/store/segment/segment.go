@@ -20,6 +20,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -48,7 +49,7 @@ type Segment struct {
 	records, pages table
 	catalogBytes   int64 // about
 	labels         labelIndex
-	retiredFilters [2]filter
+	keys           atomic.Pointer[keyIndex] // nil if the file has none, until one is needed
 	totals         totalsSection
 	remote         *remote  // nil unless it is a stub
 	sourcePages    sync.Map // by metric: what pagesBySource has returned
@@ -156,8 +157,8 @@ func (s *Segment) readSections(sections []byte) error {
 			if !s.records.openFences(s.data, r.Uvarint()) {
 				return block.ErrCorrupt
 			}
-		case retiredFiltersField:
-			if err := s.openRetiredFilters(r.Rest()); err != nil {
+		case keyIndexField:
+			if err := s.openKeyIndex(r.Rest()); err != nil {
 				return err
 			}
 		case labelIndexField:

@@ -167,7 +167,7 @@ func FuzzSegment(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, err := range []error{s.Load(k, 0, 9, new(block.Samples)), Merge(t.Context(), io.Discard, []*Segment{s}, math.MinInt64)} {
+		for _, err := range []error{s.Load(k, 0, 9, new(block.Samples)), Merge(t.Context(), io.Discard, []*Segment{s}, math.MinInt64, 1<<30)} {
 			if err != nil {
 				require.ErrorIs(t, err, block.ErrCorrupt)
 			}
@@ -177,7 +177,11 @@ func FuzzSegment(f *testing.F) {
 
 // FuzzPage gets past the checksum, to the decoder behind it.
 func FuzzPage(f *testing.F) {
-	f.Add(appendPage(nil, entries(5)))
+	draft := newPageDraft(func(d *pageDraft) { f.Add(d.append(nil)) })
+	for _, e := range entries(5) {
+		draft.addEntry(e)
+	}
+	draft.end()
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var p Page
 		if p.read(body, math.MinInt64, math.MaxInt64) != nil {

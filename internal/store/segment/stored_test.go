@@ -25,7 +25,9 @@ func TestStoredTilesStayReadable(t *testing.T) {
 			s.addUpTo(r, w, m, len(s.rows))
 		}
 	})
-	dense := build(t, func(out io.Writer) error { return MergeDense(t.Context(), out, []*Segment{plain}, math.MinInt64) })
+	dense := build(t, func(out io.Writer) error {
+		return MergeDense(t.Context(), out, []*Segment{plain}, math.MinInt64, 1<<30)
+	})
 	for path, fresh := range map[string]*Segment{"testdata/plain.seg": plain, "testdata/dense.seg": dense} {
 		if *writeStored {
 			require.NoError(t, os.WriteFile(path, fresh.data, 0o600))

@@ -51,7 +51,7 @@ func (w *stubWriter) endGroup() {
 	w.group = w.group[:0]
 }
 
-func (w *stubWriter) finish(object, parts []byte, totals totalsSection, retired []Entry) error {
+func (w *stubWriter) finish(object, parts []byte, totals totalsSection, retired catalogSource) error {
 	w.endGroup()
 	if len(w.records) == 0 {
 		w.samples = 0
@@ -62,8 +62,7 @@ func (w *stubWriter) finish(object, parts []byte, totals totalsSection, retired 
 		section = binary.LittleEndian.AppendUint32(section, uint32(len(entries)/entrySize))
 		w.addTable(entries)
 	}
-	records := table{entries: w.records}
-	filter := newFilter(records.len(), records.key)
+	filter := newFilter(&table{entries: w.records})
 	w.alignToCacheLine()
 	section = w.appendOffset(section, w.size())
 	section = binary.LittleEndian.AppendUint32(section, uint32(len(filter)))
@@ -73,7 +72,7 @@ func (w *stubWriter) finish(object, parts []byte, totals totalsSection, retired 
 		w.sections = digestsField.AppendBytes(w.sections, w.digests)
 	}
 	w.addTotals(totals)
-	return w.Finish(retired)
+	return w.Writer.finish(retired)
 }
 
 // eachEntry visits the indexes of the record table, once that has proved undamaged.
@@ -113,7 +112,7 @@ func (s *Segment) stubWithout(ctx context.Context, out io.Writer, r *Removal, re
 	if err != nil {
 		return err
 	}
-	return w.finish(s.remote.object, parts.entries, s.totals, retired)
+	return w.finish(s.remote.object, parts.entries, s.totals, sortedSource(retired))
 }
 
 // Localize writes an ordinary segment with all that a stub has. samples is the whole of its object.

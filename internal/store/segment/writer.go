@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"math"
+	"runtime"
+	"runtime/debug"
 	"slices"
 
 	"harborline.example/tidemark/internal/store/block"
@@ -160,16 +162,22 @@ func (w *Writer) flush() {
 }
 
 // Finish writes the catalog of the given series, which it reorders, and ends the file.
-func (w *Writer) Finish(retired []Entry) error {
+func (w *Writer) Finish(retired []Entry) error { return w.finish(sortedSource(retired)) }
+
+// FinishInOrder is Finish for series in the order of CompareInCatalog. It needs only a few entries at a time.
+func (w *Writer) FinishInOrder(retired int, keyAt func(int) Key, entryAt func(int) Entry) error {
+	return w.finish(sourceInOrder(retired, keyAt, entryAt))
+}
+
+func (w *Writer) finish(retired catalogSource) (err error) {
+	defer (*Segment)(nil).guard(debug.SetPanicOnFault(true), &err)
+	defer runtime.KeepAlive(retired.addTo) // It has the segments whose texts it has lent.
 	w.endSource()
 	w.addTotals(w.totals.section())
-	w.addCatalog(retired)
-	labelIndex := w.addLabelIndex(retired)
-	keys := make([]Key, len(retired))
-	for i := range retired {
-		keys[i] = retired[i].Key
+	ofCatalog, err := w.addCatalog(retired)
+	if err != nil {
+		return err
 	}
-	filters := w.addRetiredFilters(keys)
 	fences := w.addFences()
 	var footer []byte
 	for _, field := range []int64{w.span.MinT, w.span.MaxT, w.retired.MinT, w.retired.MaxT, w.samples} {
@@ -184,8 +192,7 @@ func (w *Writer) Finish(retired []Entry) error {
 	if w.dense {
 		sections = denseField.AppendUint(sections, 1)
 	}
-	sections = labelIndexField.AppendBytes(sections, labelIndex)
-	sections = retiredFiltersField.AppendBytes(sections, filters)
+	sections = append(sections, ofCatalog...)
 	sections = fencesField.AppendUint(sections, uint64(fences))
 	w.buf = append(w.buf, sections...)
 	sum := wire.Checksum(append([]byte(magic), version)) ^ wire.Checksum(sections) ^ wire.Checksum(footer)

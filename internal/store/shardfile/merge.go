@@ -26,21 +26,15 @@ func MergeSpan(files []*File, floor int64) float64 {
 	return span
 }
 
-// Limits bounds one merge.
-type Limits struct {
-	Span   float64 // see MergeSpan
-	Memory int64   // the sum of the files' MergeMemory
-}
-
-// PickMerge returns the neighbouring files to merge next, if any, among those that are eligible.
-func PickMerge(files []*File, limits Limits, budget int, eligible func(*File) bool) []*File {
+// PickMerge returns the neighbouring files to merge next, if any, among those that are eligible. span is as MergeSpan returns it.
+func PickMerge(files []*File, span float64, budget int, eligible func(*File) bool) []*File {
 	var candidates []int
 	for i, first := range files {
 		if !eligible(first) {
 			continue
 		}
 		candidates = append(candidates, i)
-		if run := LongestRun(files[i:], limits, func(f *File) bool { return f.Level == first.Level && eligible(f) }); len(run) >= fanIn {
+		if run := LongestRun(files[i:], span, func(f *File) bool { return f.Level == first.Level && eligible(f) }); len(run) >= fanIn {
 			return run
 		}
 	}
@@ -51,8 +45,7 @@ func PickMerge(files []*File, limits Limits, budget int, eligible func(*File) bo
 	least := int64(MaxBytes)
 	for _, i := range candidates[:len(candidates)-budget/2] {
 		size := files[i].WholeSize() + files[i+1].WholeSize()
-		fits := files[i].MergeMemory()+files[i+1].MergeMemory() <= limits.Memory
-		if size < least && fits && eligible(files[i+1]) {
+		if size < least && eligible(files[i+1]) {
 			best, least = files[i:i+2], size
 		}
 	}
@@ -60,14 +53,13 @@ func PickMerge(files []*File, limits Limits, budget int, eligible func(*File) bo
 }
 
 // LongestRun returns the longest prefix of files that belong, and are within the limits of one merge.
-func LongestRun(files []*File, limits Limits, belongs func(*File) bool) []*File {
+func LongestRun(files []*File, span float64, belongs func(*File) bool) []*File {
 	first := files[0].Newest()
 	last := files[0].Newest()
-	var size, memory int64
+	var size int64
 	for n, f := range files {
 		first, last, size = min(first, f.Newest()), max(last, f.Newest()), size+f.WholeSize()
-		memory += f.MergeMemory()
-		isTooLarge := size > MaxBytes || memory > limits.Memory || float64(last)-float64(first) > limits.Span
+		isTooLarge := size > MaxBytes || float64(last)-float64(first) > span
 		if n == maxFanIn || !belongs(f) || isTooLarge {
 			return files[:n]
 		}
