@@ -43,34 +43,36 @@ func TestANewSourceTakesOneRoundAndSendsNoOtherLabels(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := podScraper{routetest.New(1).UseKeys(), t}
 		gateway := New(s.Writer(t, route.Config{}))
-		require.Equal(t, routetest.Counts{Lookups: 1, Frames: 1 + newsFrames, Defines: 50 * seriesPerPod}, s.scrape(gateway, 50, 0, 1))
-		require.Equal(t, routetest.Counts{Lookups: 1, Frames: 1 + newsFrames, Defines: 50 * seriesPerPod}, s.scrape(gateway, 50, 1, 1))
-		require.Equal(t, routetest.Counts{Lookups: 1, Frames: 1}, s.scrape(gateway, 50, 0, 2))
+		require.Equal(t, routetest.Counts{Lookups: 4, Frames: 1 + newsFrames, Defines: 50 * seriesPerPod}, s.scrape(gateway, 50, 0, 1))
+		require.Equal(t, routetest.Counts{Lookups: 4, Frames: 1 + newsFrames, Defines: 50 * seriesPerPod}, s.scrape(gateway, 50, 1, 1))
+		require.Equal(t, routetest.Counts{Lookups: 4, Frames: 1}, s.scrape(gateway, 50, 0, 2))
 		require.Equal(t, routetest.Counts{Frames: 1}, s.scrape(gateway, 50, 1, 2))
 		for queue := range 2 {
 			require.Equal(t, routetest.Counts{Lookups: 1, Frames: 1 + newsFrames, Defines: seriesPerPod}, s.scrape(gateway, 51, queue, 3))
 		}
 
-		s.scrape(gateway, 50, 0, 4) // This carries the last lessons.
+		// One pod has its second scrape, and another its first.
+		require.Equal(t, routetest.Counts{Lookups: 2, Frames: 1 + newsFrames, Defines: seriesPerPod}, s.scrape(gateway, 52, 0, 4))
+
 		restarted := New(s.Writer(t, route.Config{}))
-		require.Equal(t, routetest.Counts{Lookups: 1, Frames: 1}, s.scrape(restarted, 51, 0, 5))
+		require.Equal(t, routetest.Counts{Lookups: 4, Frames: 1}, s.scrape(restarted, 51, 0, 5))
 		require.Equal(t, routetest.Counts{Frames: 1}, s.scrape(restarted, 51, 1, 5))
 	})
 }
 
-// Each request meets a gateway that remembers nothing, and one of its five pods is new.
+// Each request meets a gateway that remembers nothing, and one of its twelve pods is new. Three pods share each look-up.
 func TestAGatewayThatForgetsSendsNoMoreKnownLabelsThanNewOnes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const requests = 200
+		const requests = 100
 		s := podScraper{routetest.New(1).UseKeys(), t}
 		first, defines := New(s.Writer(t, route.Config{})), 0
 		for queue := range requests {
-			s.scrape(first, 4, queue, 1)
-			s.scrape(first, 4, queue, 2)
-			defines += s.scrape(New(s.Writer(t, route.Config{})), 5, queue, 3).Defines
+			s.scrape(first, 11, queue, 1)
+			s.scrape(first, 11, queue, 2)
+			defines += s.scrape(New(s.Writer(t, route.Config{})), 12, queue, 3).Defines
 		}
-		require.InEpsilon(t, 1.8*requests*seriesPerPod, defines, 0.2)
-		require.Len(t, s.Samples(), requests*(4+4+5)*seriesPerPod)
+		require.InEpsilon(t, (1+2.0/3)*requests*seriesPerPod, defines, 0.2)
+		require.Len(t, s.Samples(), requests*(11+11+12)*seriesPerPod)
 	})
 }
 

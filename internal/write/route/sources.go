@@ -2,6 +2,7 @@ package route
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,13 +12,17 @@ import (
 
 // A key that its primary lacks costs a request a second tick, and sends the rest of its group round again. Nearly all new
 // series come with a new source: a tenant's replica, job, instance and pod. So a gateway remembers the sources whose keys have
-// all been found. Of a request's series from other sources, it asks the primary about one, picked evenly. If that one is new,
-// all of those go with their labels at once.
+// all been found. It divides a request's series from other sources into a few groups, and asks a primary about one series of
+// each, picked evenly. If that one is new, its group goes with its labels at once.
 //
 // So on average no more known series go with labels than there are new ones, whatever the gateway has forgotten.
 
-// lookupTimeout is how long a request waits for the answer to a look-up, before it goes by key.
-const lookupTimeout = 100 * time.Millisecond
+const (
+	// lookupTimeout is how long a request waits for the answers to its look-ups, before it goes by key.
+	lookupTimeout = 100 * time.Millisecond
+	// maxLookups bounds the messages of a gateway that has just started, whose requests have 70 unconfirmed sources each.
+	maxLookups = 4
+)
 
 // sourceSet has a word for each so many sources, with the fingerprints of the last four that were added to it.
 type sourceSet []atomic.Uint64
@@ -79,67 +84,117 @@ func (r *Request) defineNewSources() error {
 		return nil
 	}
 	r.findUnconfirmed()
-	if len(r.unconfirmed) == 0 || !r.w.lacks(r.pickUnconfirmed()) {
+	if len(r.unconfirmed) == 0 {
 		return nil
 	}
-	for _, i := range r.unconfirmed {
-		r.series[i].ref = noRef
+	groups := r.groupUnconfirmed()
+	isNew := r.lookUp(groups)
+	if !slices.Contains(isNew, true) {
+		return nil
 	}
 	r.unconfirmed = r.unconfirmed[:0]
+	for g, group := range groups {
+		if !isNew[g] {
+			r.unconfirmed = append(r.unconfirmed, group...)
+			continue
+		}
+		for _, i := range group {
+			r.series[i].ref = noRef
+		}
+	}
 	return r.prepareNextRound()
 }
 
-// pickUnconfirmed also goes by a sample's time, or a series that its quota keeps out could be picked at every scrape.
-func (r *Request) pickUnconfirmed() *series {
-	hash := r.series[r.unconfirmed[0]].key
+// groupUnconfirmed deals the unconfirmed series out by source, into at most maxLookups groups. One group would not do: a
+// pod's first scrape by kube-state-metrics often shares a request with the second of its own metrics.
+func (r *Request) groupUnconfirmed() (groups [][]uint32) {
+	source, sources := uint32(0), 0
+	for _, i := range r.unconfirmed {
+		if r.series[i].source != source {
+			source = r.series[i].source
+			sources++
+		}
+		g := (sources - 1) % maxLookups
+		if g == len(groups) {
+			groups = append(groups, nil)
+		}
+		groups[g] = append(groups[g], i)
+	}
+	return groups
+}
+
+// lookUp reports for each group whether the primary of one of its series has said in time that it lacks that.
+func (r *Request) lookUp(groups [][]uint32) (isNew []bool) {
+	type answer struct {
+		group int
+		lacks bool
+	}
+	answers := make(chan answer, len(groups))
+	for g, group := range groups {
+		cancel := r.w.startLookup(r.pick(group), func(lacks bool) { answers <- answer{g, lacks} })
+		defer cancel()
+	}
+	isNew = make([]bool, len(groups))
+	timeout := time.NewTimer(lookupTimeout)
+	defer timeout.Stop()
+	for range groups {
+		select {
+		case a := <-answers:
+			isNew[a.group] = a.lacks
+		case <-timeout.C:
+			return isNew
+		}
+	}
+	return isNew
+}
+
+// pick also goes by a sample's time, or a series that its quota keeps out could be picked at every scrape.
+func (r *Request) pick(group []uint32) *series {
+	hash := r.series[group[0]].key
 	if len(r.floats) > 0 {
 		hash = hash.With(uint64(r.floats[0].t))
 	}
-	return &r.series[r.unconfirmed[hash.A%uint64(len(r.unconfirmed))]]
+	return &r.series[group[hash.A%uint64(len(group))]]
 }
 
-// lacks reports whether a series' primary says in time that it lacks its key.
-func (w *Writer) lacks(s *series) bool {
+// startLookup asks a series' primary whether it lacks its key. Any failure counts as a no.
+func (w *Writer) startLookup(s *series, done func(lacks bool)) (cancel func()) {
 	m := w.cfg.Source.Map()
 	primary, ok := primaryOf(m, s.shard)
 	if !ok {
-		return false
+		done(false)
+		return func() {}
 	}
 	// Without the lessons, a series that this gateway has just defined would pass for new.
 	keys := batch.Keys{Lessons: w.lessons.take(nil, m, primary.ID), Lookup: &batch.Lookup{Shard: s.shard, Key: s.key.Series()}}
-	answers := make(chan bool, 1)
-	cancel := w.carry(primary, w.detours.current()[primary.Address], false, keys.Append(nil), func(answer []byte, err error) {
+	return w.carry(primary, w.detours.current()[primary.Address], false, keys.Append(nil), func(answer []byte, err error) {
 		lacks, malformed := batch.DecodeLookupAnswer(answer)
-		answers <- lacks && err == nil && malformed == nil
+		done(lacks && err == nil && malformed == nil)
 	})
-	defer cancel()
-	timeout := time.NewTimer(lookupTimeout)
-	defer timeout.Stop()
-	select {
-	case lacks := <-answers:
-		return lacks
-	case <-timeout.C:
-		return false
-	case <-w.ctx.Done():
-		return false
-	}
 }
 
-// confirmSources follows a round. If that found all of its keys, the gateway remembers their sources.
+// confirmSources follows a round. The gateway remembers the sources of which no key was unknown.
 func (r *Request) confirmSources() {
-	unconfirmed := r.unconfirmed
-	r.unconfirmed = r.unconfirmed[:0]
+	var lacking map[uint32]bool
 	for _, x := range r.rejects {
-		if x.Cause == batch.UnknownRef || x.Cause == batch.Unverified {
-			r.w.metrics.repeated.Inc()
-			return
+		if x.Cause != batch.UnknownRef {
+			continue
+		}
+		if x.Histogram {
+			lacking = withEntry(lacking, r.series[r.histograms[x.Index].series].source, true)
+		} else {
+			lacking = withEntry(lacking, r.series[r.floats[x.Index].series].source, true)
 		}
 	}
-	if len(unconfirmed) == 0 {
-		return
+	if lacking != nil {
+		r.w.metrics.repeated.Inc()
 	}
-	confirmed := r.w.sourcesFor(r.layout)
-	for _, i := range unconfirmed {
-		confirmed.add(r.series[i].source)
+	last := uint32(0)
+	for _, i := range r.unconfirmed {
+		if source := r.series[i].source; source != last && !lacking[source] {
+			r.w.sourcesFor(r.layout).add(source)
+			last = source
+		}
 	}
+	r.unconfirmed = r.unconfirmed[:0]
 }
