@@ -46,14 +46,22 @@ func (a attempt) why() string {
 	return fmt.Sprintf("its primary, %s: %v", a.to.ID, a.failure)
 }
 
-// due reports whether to send the parcel to the shard's present primary. A call
+// due reports whether to send a shard's parcel to its present primary. A call
 // to an earlier primary is not waited for, as that one may be paused or cut off.
 // Should both commit the entry, it counts once, or else a deletion has fenced the later one off.
-func (a attempt) due(l *link, epoch uint32, now time.Time) bool {
-	if a.number == 0 || a.fenced || a.to.ID != l.to.ID || a.to.Address != l.to.Address || (l.via != "" && l.via != a.via) {
+func (d *delivery) due(id cluster.ShardID, l *link, epoch uint32, now time.Time) bool {
+	a := &d.round.parcel(id).attempt
+	switch {
+	case a.number == 0 || a.fenced:
+		return true
+	case a.to.ID != l.to.ID || a.to.Address != l.to.Address || (l.via != "" && l.via != a.via):
+		return true
+	case a.failure == nil:
+		return false
+	case a.epoch != epoch:
 		return true
 	}
-	return a.failure != nil && (a.epoch != epoch || !now.Before(a.retryAt))
+	return !now.Before(a.retryAt) && d.retries.take(id, now)
 }
 
 // call is one frame and, later, its reply.
@@ -152,7 +160,7 @@ func (d *delivery) send(phased bool) <-chan struct{} {
 			c = &call{link: link{primary, detours[primary.Address]}}
 			calls[view.Primary] = c
 		}
-		if !a.due(&c.link, view.Epoch, now) {
+		if !d.due(id, &c.link, view.Epoch, now) {
 			continue
 		}
 		if a.number > 0 {
@@ -249,6 +257,7 @@ func (d *delivery) receive(c *call, reply batch.Reply) {
 		}
 		if a := &d.round.parcel(id).attempt; a.number == c.attempts[i] {
 			a.failure, failure = err, err
+			d.retries.noteFailure(id)
 			a.retryAt = time.Now().Add(min(time.Duration(a.number-1)*checkPeriod, maxBackoff))
 		}
 	}
@@ -282,6 +291,7 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		if len(d.round.parcel(id).items) > 0 { // A shard with no room takes a probe.
 			d.window.noteCommit(id)
 		}
+		d.retries.noteCommit(id)
 		if o.Recall != 0 {
 			d.round.noteRecall(id, o)
 		}

@@ -113,6 +113,7 @@ type Writer struct {
 	uploadQueue uploadQueue
 	hungCalls   atomic.Int32 // of Scratch files
 	detours     detours
+	retries     retries
 	slowShards  slowShards
 	heldSenders heldSenders
 	fences      fences
