@@ -47,11 +47,15 @@ type Keyer struct {
 	noted      keys.Names // those that have a role
 	labelBytes int64      // of all series so far
 
-	labels [MaxKeyedLabels + 1]keyedLabel // zero where none is set
-	isSet  uint64                         // a bit for each position
-	size   int
-	sum    Key           // of the labels that are stored as they come
-	byRole [roles]uint64 // a bit for each position
+	labels     [MaxKeyedLabels + 1]keyedLabel // zero where none is set
+	isSet      uint64                         // a bit for each position
+	size       int
+	sum        Key           // of the labels that are stored as they come
+	byRole     [roles]uint64 // a bit for each position
+	lastHashed [roles]struct {
+		key  Key
+		hash uint64
+	}
 	// changed has a bit for each role that has gained or lost a label since the last End.
 	changed uint8
 
@@ -167,14 +171,25 @@ func (k *Keyer) giveRole(l *keyedLabel) {
 	case l.Value == "": // Such a label is none.
 		l.key = Key{}
 	case l.Name == model.JobLabel:
-		l.role, l.hash = jobRole, placement.HashOf(l.Value)
+		k.hashForPlacing(l, jobRole, placement.HashOf)
 	case l.Name == model.InstanceLabel:
-		l.role, l.hash = instanceRole, placement.HashOf(l.Value)
+		k.hashForPlacing(l, instanceRole, placement.HashOf)
 	case l.Name == placement.PodLabel:
-		l.role, l.hash = podRole, placement.NameOf(l.Value)
+		k.hashForPlacing(l, podRole, placement.NameOf)
 	case l.Name == batch.StreamLabel || l.Name == batch.OperatorShardLabel || k.req.replicaLabels.NamesReplica(l.Name):
 		l.role, l.key = replicaRole, Key{}
 	}
+}
+
+// hashForPlacing spares the hash of a label that has only moved, as pod does behind a bucket's le.
+func (k *Keyer) hashForPlacing(l *keyedLabel, r role, hash func(value string) uint64) {
+	last := &k.lastHashed[r]
+	if last.key != l.key {
+		last.key = l.key
+		last.hash = hash(l.Value)
+	}
+	l.role = r
+	l.hash = last.hash
 }
 
 // End gives the request's current series the labels at the first count positions. Without it, the series is left unplaced.
