@@ -69,18 +69,16 @@ func (a *lookahead) listStrips(l *liveSet, floats []batch.Float) {
 }
 
 func (l *liveSet) appendSlotLines(lines []uintptr, floats []batch.Float) []uintptr {
-	first := uintptr(unsafe.Pointer(unsafe.SliceData(l.places)))
 	for i := range floats {
-		lines = append(lines, first+uintptr(floats[i].Ref.Slot())*unsafe.Sizeof(uint32(0)))
+		lines = append(lines, l.places.Address(floats[i].Ref.Slot()))
 	}
 	return lines
 }
 
 func (l *liveSet) appendSeriesLines(lines []uintptr, floats []batch.Float) []uintptr {
-	first, places := uintptr(unsafe.Pointer(unsafe.SliceData(l.series))), l.places
 	for i := range floats {
-		if slot := int(floats[i].Ref.Slot()); slot < len(places) {
-			lines = append(lines, first+uintptr(places[slot]-1)*unsafe.Sizeof(series{}))
+		if slot := floats[i].Ref.Slot(); slot < l.slots() {
+			lines = append(lines, l.series.Address(*l.places.At(slot)-1))
 		}
 	}
 	return lines

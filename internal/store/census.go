@@ -62,12 +62,12 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 	list := make([]Vitals, 0, run)
 	for slot, more := 0, true; more; {
 		sh.mu.RLock()
-		for list = list[:0]; slot < len(sh.live.places) && len(list) < run; slot++ {
+		for list = list[:0]; slot < int(sh.live.slots()) && len(list) < run; slot++ {
 			if s := sh.live.inSlot(uint32(slot)); s != nil && (!s.is(aStream) || sh.isSurplus(uint32(slot))) {
 				list = append(list, sh.vitals(uint32(slot)))
 			}
 		}
-		more = slot < len(sh.live.places)
+		more = slot < int(sh.live.slots())
 		sh.mu.RUnlock()
 		for _, v := range list {
 			visit(v)

@@ -107,10 +107,10 @@ func (sh *Shard) capture() (*capture, error) {
 
 // roomForSeries returns nil unless the first write after a capture would have to set all series aside.
 func (sh *Shard) roomForSeries() *liveSet {
-	var slots, series, cohorts int
+	var slots, series, cohorts uint32
 	sh.reading(func() {
 		if sh.writesReachFar() {
-			slots, series, cohorts = len(sh.live.places), len(sh.live.series), len(sh.live.cohorts)
+			slots, series, cohorts = sh.live.slots(), sh.live.series.Len(), sh.live.cohorts.Len()
 		}
 	})
 	if slots == 0 {

@@ -94,7 +94,7 @@ func (sh *Shard) metricCountsLocked(scope tenant.Scope) iter.Seq2[*metric, Metri
 	for _, f := range sh.files {
 		bytes += float64(f.Size())
 	}
-	perSeries := bytes / float64(max(len(sh.live.series)-sh.live.streams, 1))
+	perSeries := bytes / float64(max(int(sh.live.series.Len())-sh.live.streams, 1))
 	return func(yield func(*metric, MetricCount) bool) {
 		for m := range sh.live.metricsIn(scope) {
 			count := MetricCount{
@@ -354,7 +354,7 @@ func (sh *Shard) Review(now time.Time) {
 			sh.mu.RUnlock()
 			return
 		}
-		more = int(from+reviewRun) < len(sh.live.places)
+		more = int(from+reviewRun) < int(sh.live.slots())
 		changed, late = sh.reviewFrom(from, now, changed[:0], late[:0])
 		sh.measureSeries()
 		if len(late) > 0 {
@@ -378,7 +378,7 @@ func (sh *Shard) Review(now time.Time) {
 // reviewFrom appends the series of one run whose standing is out of date, and those of the others that are Late.
 func (sh *Shard) reviewFrom(from uint32, now time.Time, changed []uint32, late []Late) ([]uint32, []Late) {
 	nowMillis := now.UnixMilli()
-	for slot := from; slot < min(from+reviewRun, uint32(len(sh.live.places))); slot++ {
+	for slot := from; slot < min(from+reviewRun, sh.live.slots()); slot++ {
 		s := sh.live.inSlot(slot)
 		if s == nil || s.is(aStream) {
 			continue

@@ -14,7 +14,7 @@ func (sh *Shard) earliestLocked() int64 {
 	for _, f := range sh.files {
 		earliest = min(earliest, f.MinT)
 	}
-	if len(sh.live.series) > 0 {
+	if int(sh.live.series.Len()) > 0 {
 		earliest = min(earliest, sh.live.earliest)
 	}
 	if len(sh.limbo) > 0 {

@@ -20,3 +20,9 @@ func (l *Listing) Work() int { return l.trials.Work }
 
 // Sieves reports whether sel builds the labels of series to match them.
 func (sel *Selection) Sieves() bool { return sel.sieve != nil }
+
+// Renewals counts the pools of labels that the shard has replaced.
+func (sh *Shard) Renewals() (n int) {
+	sh.reading(func() { n = int(sh.live.pool.Renewals) })
+	return n
+}

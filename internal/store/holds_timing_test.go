@@ -162,6 +162,7 @@ func TestWhatHoldsALargeShardUp(t *testing.T) {
 		s.report("scrape", s.scrape)
 		s.report("sweep in the rollout", s.sweep)
 	}
+	s.report("renewing labels", func() { s.beside(s.FollowDictionary) })
 	s.report("query after it", s.selects("__name__", name, "namespace", "team-7"))
 	s.report("checkpoint", func() { s.beside(s.Flush) })
 }

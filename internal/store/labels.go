@@ -167,7 +167,7 @@ func (sh *Shard) listLimbo(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
 	if mint > sh.retiredUntil {
 		return
 	}
-	if x := sh.limboOf(ms); x != nil {
+	if x := sh.limboOf(ms, &l.trials); x != nil {
 		l.addIndex(&x.Metric, x, ms, func(strip head.StripID, _ lane.Mask) bool {
 			r := sh.retireeIn(x, strip)
 			return r != nil && r.span().Overlaps(mint, maxt)

@@ -119,7 +119,7 @@ func decodeUntaggedState(data []byte, d *labelpool.Dictionary) (st state, err er
 
 // readLegacy reads to the end of r. The live series must have been read.
 func (st *state) readLegacy(r *wire.Reader) {
-	st.legacy = legacy.Read(r, len(st.live.places), st.live.has)
+	st.legacy = legacy.Read(r, int(st.live.slots()), st.live.has)
 	if st.legacy.IsEmpty() {
 		return
 	}

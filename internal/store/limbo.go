@@ -100,20 +100,57 @@ type limboIndex struct {
 	index.Metric
 	all   []*retiree // without the streams; those that came together are by compareRetirees
 	fresh []*retiree // that are to follow
+
+	absorbed int        // counts the changes of all
+	sorting  sync.Mutex // held by absorbAhead; taken before Shard.mu
 }
+
+// limboStep retirees take a few milliseconds to sort.
+const limboStep = 8 << 10
 
 // absorb indexes the fresh series.
 func (x *limboIndex) absorb() {
 	if len(x.fresh) == 0 {
 		return
 	}
-	fresh := slices.DeleteFunc(x.fresh, func(r *retiree) bool { return r.is(aStream) })
+	x.addAll(sortRetirees(x.fresh))
 	x.fresh = nil
-	slices.SortFunc(fresh, compareRetirees)
-	for _, r := range fresh {
-		x.Add(uint32(len(x.all)))
-		x.all = append(x.all, r)
+}
+
+func (x *limboIndex) addAll(sorted []*retiree) {
+	for i := range sorted {
+		x.Add(uint32(len(x.all) + i))
 	}
+	x.all = append(x.all, sorted...)
+	x.absorbed++
+}
+
+// sortRetirees leaves out the streams. It needs no lock.
+func sortRetirees(list []*retiree) []*retiree {
+	list = slices.DeleteFunc(list, func(r *retiree) bool { return r.is(aStream) })
+	slices.SortFunc(list, compareRetirees)
+	return list
+}
+
+// absorbAhead is absorb for many series, which it sorts while writes go on.
+func (sh *Shard) absorbAhead(x *limboIndex) {
+	x.sorting.Lock()
+	defer x.sorting.Unlock()
+	var (
+		fresh []*retiree
+		had   int
+	)
+	sh.readingIndexes(func() {
+		fresh = slices.Clone(x.fresh)
+		had = x.absorbed
+	})
+	taken, sorted := len(fresh), sortRetirees(fresh)
+	sh.readingIndexes(func() {
+		if x.absorbed == had && taken > 0 {
+			x.addAll(sorted)
+			x.fresh = x.fresh[taken:]
+		}
+	})
 }
 
 func (x *limboIndex) Members(dst []index.Member, slots []uint32) []index.Member {
@@ -153,8 +190,9 @@ func compareRetirees(a, b *retiree) int {
 	return cmp.Or(cmp.Compare(a.strip.Serial, b.strip.Serial), cmp.Compare(a.buffer.Place().Lane, b.buffer.Place().Lane))
 }
 
-// limboOf returns an index that has the series in limbo which can match, or nil if there are none. The caller holds mu.
-func (sh *Shard) limboOf(ms []*labels.Matcher) *limboIndex {
+// limboOf returns an index that has the series in limbo which can match, or nil if there are none or it has left work to ts.
+// The caller holds mu.
+func (sh *Shard) limboOf(ms []*labels.Matcher, ts *index.Trials) *limboIndex {
 	metric, size := uint64(allMetrics), len(sh.limbo)
 	if name, fixed := segment.MetricOf(ms); fixed {
 		metric = uint64(segment.MetricHash(name))
@@ -166,27 +204,30 @@ func (sh *Shard) limboOf(ms []*labels.Matcher) *limboIndex {
 	xs := &sh.limboIndexes
 	xs.build.Lock()
 	defer xs.build.Unlock()
-	if x := xs.byMetric[metric]; x != nil {
-		x.absorb()
-		return x
-	}
-	x := new(limboIndex)
-	for hash, peers := range sh.limbo {
-		if metric == allMetrics || metric == uint64(hash) {
-			x.fresh = slices.AppendSeq(slices.Grow(x.fresh, len(peers)), maps.Values(peers))
+	x := xs.byMetric[metric]
+	if x == nil {
+		x = new(limboIndex)
+		for hash, peers := range sh.limbo {
+			if metric == allMetrics || metric == uint64(hash) {
+				x.fresh = slices.AppendSeq(slices.Grow(x.fresh, len(peers)), maps.Values(peers))
+			}
 		}
+		if xs.byMetric == nil {
+			xs.byMetric = map[uint64]*limboIndex{}
+		}
+		xs.byMetric[metric] = x
+	}
+	if len(x.fresh) > limboStep && ts.MayPostpone() {
+		ts.Postpone(func() { sh.absorbAhead(x) })
+		return nil
 	}
 	x.absorb()
-	if xs.byMetric == nil {
-		xs.byMetric = map[uint64]*limboIndex{}
-	}
-	xs.byMetric[metric] = x
 	return x
 }
 
 // eachRetiree visits the series in limbo that match. The caller holds mu.
 func (sh *Shard) eachRetiree(ms []*labels.Matcher, visit func(*retiree)) {
-	x := sh.limboOf(ms)
+	x := sh.limboOf(ms, nil)
 	if x == nil {
 		return
 	}

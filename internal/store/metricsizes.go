@@ -6,7 +6,7 @@ import "harborline.example/tidemark/internal/cluster/placement"
 func (sh *Shard) EachLargeMetric(least int, visit func(name string, series int)) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	if len(sh.live.series) < least {
+	if int(sh.live.series.Len()) < least {
 		return
 	}
 	for _, m := range sh.live.metrics {

@@ -112,7 +112,7 @@ func placeNumber(p head.Place) int64 { return int64(p.Strip)*lane.Count + int64(
 
 // readPlaces returns the saved places by slot. The live series must have been read.
 func (st *state) readPlaces(r *wire.Reader) []head.Place {
-	saved := make([]head.Place, len(st.live.places))
+	saved := make([]head.Place, int(st.live.slots()))
 	var number uint64
 	for slot := range st.live.all {
 		number += uint64(r.Varint())
@@ -144,7 +144,7 @@ func (st *state) placeAll(saved []head.Place) error {
 		} else {
 			st.live.metrics[s.metric].Add(slot)
 		}
-		if len(saved) != len(st.live.places) {
+		if len(saved) != int(st.live.slots()) {
 			d := define(&s)
 			st.placeAfresh(slot, &s, &d, seriesSlot)
 			continue
@@ -180,8 +180,8 @@ func (st *state) inOrderOfBirth() ([]uint32, error) {
 		birth uint64
 		slot  uint32
 	}
-	series := make([]born, 0, len(st.live.series)-st.live.streams)
-	slots := make([]uint32, cap(series), len(st.live.series))
+	series := make([]born, 0, int(st.live.series.Len())-st.live.streams)
+	slots := make([]uint32, cap(series), int(st.live.series.Len()))
 	for slot, s := range st.live.all {
 		switch {
 		case !s.is(aStream):

@@ -74,7 +74,7 @@ func TestLanesSurviveACheckpoint(t *testing.T) {
 	}
 	st, err := decodeState(p.sh.encoded(), nil)
 	require.NoError(t, err)
-	require.Len(t, st.live.series, 3*26)
+	require.EqualValues(t, 3*26, st.live.series.Len())
 	for slot, s := range p.sh.live.all {
 		before, after := s.buffer.Place(), st.live.at(slot).buffer.Place()
 		require.Equal(t, before.Lane, after.Lane)

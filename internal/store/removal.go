@@ -22,7 +22,7 @@ type removal struct {
 // remove frees a slot. Nothing may be added until tidy.
 func (l *liveSet) remove(slot uint32) life {
 	s, r := l.lifeAt(slot), &l.removal
-	r.holes = append(r.holes, l.places[slot]-1)
+	r.holes = append(r.holes, *l.places.At(slot)-1)
 	r.slots = append(r.slots, slot)
 	if len(r.metrics) == 0 || r.metrics[len(r.metrics)-1] != s.metric {
 		r.metrics = append(r.metrics, s.metric)
@@ -31,8 +31,8 @@ func (l *liveSet) remove(slot uint32) life {
 	l.count(slot, -1)
 	l.discharge(l.identityAt(slot).cohort)
 	l.at(slot).gen = 0
-	l.places[slot] = 0
-	l.taken = min(l.taken, int(slot))
+	*l.places.At(slot) = 0
+	l.taken = min(l.taken, slot)
 	return s
 }
 
@@ -56,46 +56,46 @@ func (l *liveSet) tidy(arena *head.Arena) {
 	if hasEmptyMetric {
 		l.dropEmptyMetrics()
 	}
-	if 6*l.freeCohorts > len(l.cohorts) {
+	if 6*l.freeCohorts > int(l.cohorts.Len()) {
 		l.packCohorts()
 	}
 
-	for len(l.places) > 0 && l.places[len(l.places)-1] == 0 {
-		l.places = l.places[:len(l.places)-1]
+	slots := l.slots()
+	for slots > 0 && !l.has(slots-1) {
+		slots--
 	}
-	l.taken = min(l.taken, len(l.places))
-	if 4*len(l.series) < 3*cap(l.series) { // In a rollout new series are about to take the rest. A sweep trims what they leave.
+	l.places.Truncate(slots)
+	l.taken = min(l.taken, slots)
+	if 4*l.series.Len() < 3*l.series.Cap() { // In a rollout new series are about to take the rest. A sweep trims what they leave.
 		l.trim()
 	}
-	if 100*len(l.series) < emptyPercent*len(l.byKey.cells) {
-		l.rehash(tidyPercent)
-	}
+	l.shrinkKeys(len(r.slots))
 	if r.earliest {
-		l.findEarliest()
+		l.findEarliestFrom(l.earliest)
 	}
 }
 
 // fillHoles moves the last series to the indexes of those that are gone. Both go in order, so neighbours mostly stay so.
 func (l *liveSet) fillHoles(holes []uint32, arena *head.Arena) {
 	slices.Sort(holes)
-	n := len(l.series) - len(holes)
+	n := l.series.Len() - uint32(len(holes))
 	from := n
 	for _, to := range holes {
-		if int(to) >= n {
+		if to >= n {
 			break
 		}
-		for l.series[from].gen == 0 {
+		for l.series.At(from).gen == 0 {
 			from++
 		}
-		l.series[to] = l.series[from]
-		l.identities[to] = l.identities[from]
-		l.tallies[to] = l.tallies[from]
-		l.places[slotOf(&l.series[to], arena)] = to + 1
+		*l.series.At(to) = *l.series.At(from)
+		*l.identities.At(to) = *l.identities.At(from)
+		*l.tallies.At(to) = *l.tallies.At(from)
+		*l.places.At(slotOf(l.series.At(to), arena)) = to + 1
 		from++
 	}
-	l.series = l.series[:n]
-	l.identities = l.identities[:n]
-	l.tallies = l.tallies[:n]
+	l.series.Truncate(n)
+	l.identities.Truncate(n)
+	l.tallies.Truncate(n)
 }
 
 // slotOf takes a live series.
@@ -105,17 +105,24 @@ func slotOf(s *series, arena *head.Arena) uint32 {
 }
 
 // findEarliest follows whatever may have raised the oldest time of some series.
-func (l *liveSet) findEarliest() {
+func (l *liveSet) findEarliest() { l.findEarliestFrom(math.MinInt64) }
+
+// findEarliestFrom knows that no series is older than some time.
+func (l *liveSet) findEarliestFrom(least int64) {
 	l.earliest = math.MaxInt64
-	for i := range l.series {
-		if l.series[i].marks&lacksOldest == 0 {
-			l.earliest = min(l.earliest, l.cohorts[l.identities[i].cohort].oldest)
+	for i, s := range l.series.All() {
+		if s.marks&lacksOldest == 0 {
+			l.earliest = min(l.earliest, l.cohorts.At(l.identities.At(i).cohort).oldest)
+		}
+		if l.earliest <= least {
+			return
 		}
 	}
 }
 
 // dropEmptyMetrics numbers the others afresh.
 func (l *liveSet) dropEmptyMetrics() {
+	l.keepAllSlots()
 	old := l.metrics
 	l.metrics = nil
 	l.byTenant = nil
@@ -131,15 +138,14 @@ func (l *liveSet) dropEmptyMetrics() {
 		l.linkToTenant(m)
 	}
 	l.writes.Keep(func(i int) bool { return len(old[i].Slots) > 0 })
-	for i := range l.cohorts {
-		if c := &l.cohorts[i]; c.members() > 0 {
+	for _, c := range l.cohorts.All() {
+		if c.members() > 0 {
 			c.metric = renumbered[c.metric]
 		}
 	}
-	for i := range l.series {
-		s := &l.series[i]
+	for i, s := range l.series.All() {
 		if s.nearMetric == farMetric {
-			s.nearMetric = uint16(min(l.cohorts[l.identities[i].cohort].metric, farMetric))
+			s.nearMetric = uint16(min(l.cohorts.At(l.identities.At(i).cohort).metric, farMetric))
 		} else {
 			s.nearMetric = uint16(renumbered[s.nearMetric])
 		}
@@ -148,35 +154,27 @@ func (l *liveSet) dropEmptyMetrics() {
 
 // packCohorts drops the free cohorts.
 func (l *liveSet) packCohorts() {
-	renumbered := make([]uint32, len(l.cohorts))
-	kept := l.cohorts[:0]
-	for i, c := range l.cohorts {
+	renumbered, kept := make([]uint32, l.cohorts.Len()), uint32(0)
+	for i, c := range l.cohorts.All() {
 		if c.members() > 0 {
-			renumbered[i] = uint32(len(kept))
-			kept = append(kept, c)
+			renumbered[i] = kept
+			*l.cohorts.At(kept) = *c
+			kept++
 		}
 	}
-	l.cohorts = kept
+	l.cohorts.Truncate(kept)
 	l.freeCohort = 0
 	l.freeCohorts = 0
-	for i := range l.identities {
-		l.identities[i].cohort = renumbered[l.identities[i].cohort]
+	for _, id := range l.identities.All() {
+		id.cohort = renumbered[id.cohort]
 	}
 }
 
-// trim gives up spare room, but for what churn takes between sweeps. It leaves what appendTight does, or the two would copy in turns.
+// trim gives up spare room, but for what churn takes between sweeps.
 func (l *liveSet) trim() {
-	l.places = trimmed(l.places)
-	l.series = trimmed(l.series)
-	l.identities = trimmed(l.identities)
-	l.tallies = trimmed(l.tallies)
-	l.cohorts = trimmed(l.cohorts)
-}
-
-func trimmed[T any](list []T) []T {
-	n := len(list)
-	if cap(list) <= n+n/6+4 {
-		return list
-	}
-	return append(make([]T, 0, n+n/16), list...)
+	l.places.Trim()
+	l.series.Trim()
+	l.identities.Trim()
+	l.tallies.Trim()
+	l.cohorts.Trim()
 }

@@ -23,8 +23,8 @@ type plainSeries struct {
 
 // requireLive checks all the records and tables of a shard's live set.
 func requireLive(t *testing.T, l *liveSet, want map[segment.Key]*plainSeries) {
-	require.Len(t, l.series, len(want))
-	members := make([]uint16, len(l.cohorts))
+	require.EqualValues(t, len(want), l.series.Len())
+	members := make([]uint16, int(l.cohorts.Len()))
 	for key, s := range want {
 		slot, ok := l.find(key)
 		if !ok || !labels.Equal(s.lset, l.labels(slot)) || l.oldestAt(slot) != s.oldest || l.birthAt(slot) != s.birth {
@@ -35,8 +35,8 @@ func requireLive(t *testing.T, l *liveSet, want map[segment.Key]*plainSeries) {
 		}
 		members[l.identityAt(slot).cohort]++
 	}
-	for i := range l.cohorts {
-		if members[i] != l.cohorts[i].members() {
+	for i := range l.cohorts.Len() {
+		if members[i] != l.cohorts.At(i).members() {
 			require.Failf(t, "a cohort has miscounted its members", "%d", i)
 		}
 	}

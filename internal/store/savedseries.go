@@ -236,18 +236,20 @@ func (r *seriesReader) readLabels() (whole bool) {
 
 // read fills an empty set, whose series then need state.placeAll. It returns what state.loaded holds.
 func (l *liveSet) read(in *wire.Reader, form labelForm, known knownSeries) (loaded map[uint32]int64) {
-	if l.places != nil {
+	if len(l.byKey.parts) > 0 {
 		in.Failf("two lists of series")
 		return nil
 	}
 	r := seriesReader{Reader: in, form: form, live: l, known: known, metrics: map[uint64]uint32{}}
 	added := r.readPool()
-	l.places = make([]uint32, r.Count())
-	capacity := min(len(l.places), added)
-	capacity += capacity / 16 // as trim leaves it
-	l.series = make([]series, 0, capacity)
-	l.identities = make([]identity, 0, capacity)
-	l.tallies = make([]tally, 0, capacity)
+	slots := uint32(r.Count())
+	l.places.Expect(slots)
+	l.places.Extend(slots)
+	expected := min(slots, uint32(added))
+	expected += expected / 16 // as trim leaves it
+	l.series.Expect(expected)
+	l.identities.Expect(expected)
+	l.tallies.Expect(expected)
 
 	type beginning struct {
 		base   uint64
@@ -255,7 +257,7 @@ func (l *liveSet) read(in *wire.Reader, form labelForm, known knownSeries) (load
 	}
 	cohorts := map[beginning]uint32{}
 	cohort := uint32(noCohort) // of the last series
-	for slot := range uint32(len(l.places)) {
+	for slot := range l.slots() {
 		if !r.Bool() {
 			continue
 		}
@@ -270,12 +272,12 @@ func (l *liveSet) read(in *wire.Reader, form labelForm, known knownSeries) (load
 			loaded[slot] = r.newest
 		}
 		s := &r.life
-		if cohort == noCohort || !l.cohorts[cohort].admits(s) {
+		if cohort == noCohort || !l.cohorts.At(cohort).admits(s) {
 			at := beginning{uint64(s.labels.Base), s.oldest}
 			var known bool
-			if cohort, known = cohorts[at]; !known || !l.cohorts[cohort].admits(s) {
+			if cohort, known = cohorts[at]; !known || !l.cohorts.At(cohort).admits(s) {
 				cohort = noCohort
-				cohorts[at] = uint32(len(l.cohorts))
+				cohorts[at] = l.cohorts.Len()
 			}
 		}
 		id := l.enlist(s, cohort, 0)
@@ -283,7 +285,7 @@ func (l *liveSet) read(in *wire.Reader, form labelForm, known knownSeries) (load
 		l.fill(slot, s, id, &r.definition)
 	}
 	l.trim()
-	l.rehash(tidyPercent)
-	l.pool.SetLive(len(l.series))
+	l.indexAll()
+	l.pool.SetLive(int(l.series.Len()))
 	return loaded
 }

@@ -147,13 +147,13 @@ func (sh *Shard) warmHits(hits []index.Hit) {
 		}
 	}
 	for k, slot := range slots[:n] {
-		slots[k] = sh.live.places[slot] - 1
+		slots[k] = *sh.live.places.At(slot) - 1
 	}
 	for _, place := range slots[:n] {
-		sum += uint64(sh.live.series[place].gen + sh.live.identities[place].cohort)
+		sum += uint64(sh.live.series.At(place).gen + sh.live.identities.At(place).cohort)
 	}
 	for _, place := range slots[:n] {
-		sum += sh.live.cohorts[sh.live.identities[place].cohort].head
+		sum += sh.live.cohorts.At(sh.live.identities.At(place).cohort).head
 	}
 	runtime.KeepAlive(sum)
 }

@@ -268,7 +268,7 @@ func (sel *Selection) listMemory(mint int64) {
 
 // listLimbo lists the retired series that are in no catalog yet. The caller holds mu.
 func (sel *Selection) listLimbo() {
-	x := sel.sh.limboOf(sel.ms)
+	x := sel.sh.limboOf(sel.ms, &sel.trials)
 	if x == nil {
 		return
 	}

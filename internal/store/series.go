@@ -150,35 +150,35 @@ func (s held) overlaps(mint, maxt int64) bool {
 
 // These take a slot that is not free.
 
-func (l *liveSet) at(slot uint32) *series           { return &l.series[l.places[slot]-1] }
-func (l *liveSet) identityAt(slot uint32) *identity { return &l.identities[l.places[slot]-1] }
-func (l *liveSet) tallyAt(slot uint32) *tally       { return &l.tallies[l.places[slot]-1] }
-func (l *liveSet) cohortAt(slot uint32) *cohort     { return &l.cohorts[l.identityAt(slot).cohort] }
+func (l *liveSet) at(slot uint32) *series           { return l.series.At(*l.places.At(slot) - 1) }
+func (l *liveSet) identityAt(slot uint32) *identity { return l.identities.At(*l.places.At(slot) - 1) }
+func (l *liveSet) tallyAt(slot uint32) *tally       { return l.tallies.At(*l.places.At(slot) - 1) }
+func (l *liveSet) cohortAt(slot uint32) *cohort     { return l.cohorts.At(l.identityAt(slot).cohort) }
 
 func (l *liveSet) keyAt(slot uint32) segment.Key { return l.keyOf(l.identityAt(slot)) }
 
 func (l *liveSet) keyOf(id *identity) segment.Key {
-	return segment.Key{Hi: l.cohorts[id.cohort].source()<<16 | uint64(id.digest.high()), Lo: id.digest.low()}
+	return segment.Key{Hi: l.cohorts.At(id.cohort).source()<<16 | uint64(id.digest.high()), Lo: id.digest.low()}
 }
 
 // birthAt returns a series' number among the shard's births.
 func (l *liveSet) birthAt(slot uint32) uint64 {
 	id := l.identityAt(slot)
-	return l.cohorts[id.cohort].birth + uint64(id.birth)
+	return l.cohorts.At(id.cohort).birth + uint64(id.birth)
 }
 
 func (l *liveSet) labelsAt(slot uint32) labelpool.Ref {
 	id := l.identityAt(slot)
-	return labelpool.Ref{Base: l.cohorts[id.cohort].base, Variant: id.variant}
+	return labelpool.Ref{Base: l.cohorts.At(id.cohort).base, Variant: id.variant}
 }
 
 // oldestAt returns the oldest time of all a series' lives, or math.MaxInt64.
 func (l *liveSet) oldestAt(slot uint32) int64 { return l.heldAt(slot).oldest }
 
 func (l *liveSet) heldAt(slot uint32) held {
-	i := l.places[slot] - 1
-	s, id := &l.series[i], &l.identities[i]
-	return held{s, l.keyOf(id), l.cohorts[id.cohort].oldestOf(s)}
+	i := *l.places.At(slot) - 1
+	s, id := l.series.At(i), l.identities.At(i)
+	return held{s, l.keyOf(id), l.cohorts.At(id.cohort).oldestOf(s)}
 }
 
 // oldestOf returns the oldest time of a member.
@@ -214,26 +214,26 @@ func (l *liveSet) enlist(s *life, i uint32, first int64) identity {
 		}
 		i = l.found(c)
 	}
-	c := &l.cohorts[i]
+	c := l.cohorts.At(i)
 	c.head++
 	return identity{digestOf(s.key), int16(s.birth - c.birth), s.labels.Variant, i}
 }
 
 func (l *liveSet) found(c cohort) uint32 {
 	if l.freeCohort == 0 {
-		l.cohorts = appendTight(l.cohorts, c)
-		return uint32(len(l.cohorts) - 1)
+		l.cohorts.Append(c)
+		return l.cohorts.Len() - 1
 	}
 	i := l.freeCohort - 1
 	l.freeCohorts--
-	l.freeCohort = l.cohorts[i].base
-	l.cohorts[i] = c
+	l.freeCohort = l.cohorts.At(i).base
+	*l.cohorts.At(i) = c
 	return i
 }
 
 // discharge takes a member out of a cohort.
 func (l *liveSet) discharge(i uint32) {
-	c := &l.cohorts[i]
+	c := l.cohorts.At(i)
 	c.head--
 	if c.members() == 0 {
 		c.base = l.freeCohort
@@ -252,7 +252,7 @@ func (st *state) cohortIn(p head.Place, s *life) uint32 {
 			continue
 		}
 		i := st.live.identityAt(st.arena.Slot(p.Strip, last)).cohort
-		if st.live.cohorts[i].admits(s) {
+		if st.live.cohorts.At(i).admits(s) {
 			return i
 		}
 	}

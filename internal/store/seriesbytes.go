@@ -30,17 +30,12 @@ func MapBytes[K comparable, V any]() int64 {
 	return int64(unsafe.Sizeof(slot)+1) * 3 / 2
 }
 
-func arrayBytes[T any](list []T) int64 {
-	var element T
-	return int64(cap(list)) * int64(unsafe.Sizeof(element))
-}
-
 // seriesBytes sums what grows with the shard's series, without visiting any. The caller holds mu.
 func (sh *Shard) seriesBytes() int64 {
 	l := &sh.live
-	bytes := arrayBytes(l.places) + arrayBytes(l.series) + arrayBytes(l.identities) + arrayBytes(l.tallies)
-	bytes += arrayBytes(l.cohorts) + arrayBytes(l.byKey.cells) + int64(l.pool.Bytes()) + sh.arena.StripBytes(len(l.series))
-	bytes += int64(len(l.series)) * int64(unsafe.Sizeof(uint32(0))) // metric.Slots
+	bytes := l.places.Bytes() + l.series.Bytes() + l.identities.Bytes() + l.tallies.Bytes()
+	bytes += l.cohorts.Bytes() + int64(4*l.byKey.cells) + int64(l.pool.Bytes()) + sh.arena.StripBytes(int(l.series.Len()))
+	bytes += int64(l.series.Len()) * int64(unsafe.Sizeof(uint32(0))) // metric.Slots
 
 	perMetric := int64(unsafe.Sizeof(metric{})) + MapBytes[string, uint32]() + l.writes.MetricBytes()
 	bytes += int64(len(l.metrics)) * perMetric

@@ -3,6 +3,7 @@ package store
 import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/labelpool"
+	"harborline.example/tidemark/internal/store/paged"
 )
 
 // A checkpoint needs all live series as they were in one instant, and copying seven million would keep writes out for a tenth of a
@@ -28,7 +29,7 @@ type seriesCopy struct {
 }
 
 func newSeriesCopy(l *liveSet) *seriesCopy {
-	return &seriesCopy{from: l, end: uint32(len(l.places)), kept: map[uint32]*[pageSlots]copiedSeries{}}
+	return &seriesCopy{from: l, end: l.slots(), kept: map[uint32]*[pageSlots]copiedSeries{}}
 }
 
 // take copies the next slots into capacity, which has slotsAtOnce. It returns none at the end.
@@ -55,7 +56,7 @@ func (l *liveSet) copyPage(dst *[pageSlots]copiedSeries, page uint32) {
 			continue
 		}
 		id := l.identityAt(slot)
-		c := &l.cohorts[id.cohort]
+		c := l.cohorts.At(id.cohort)
 		s.series = *l.at(slot)
 		s.key = l.keyOf(id)
 		s.oldest = c.oldestOf(&s.series)
@@ -88,17 +89,17 @@ func (l *liveSet) keepAllSlotsIn(room *liveSet) {
 	if l.copying == nil {
 		return
 	}
-	room.places = append(room.places[:0], l.places...)
-	room.series = append(room.series[:0], l.series...)
-	room.identities = append(room.identities[:0], l.identities...)
-	room.tallies = append(room.tallies[:0], l.tallies...)
-	room.cohorts = append(room.cohorts[:0], l.cohorts...)
+	room.places.CopyFrom(&l.places)
+	room.series.CopyFrom(&l.series)
+	room.identities.CopyFrom(&l.identities)
+	room.tallies.CopyFrom(&l.tallies)
+	room.cohorts.CopyFrom(&l.cohorts)
 	l.copying.from = room
 	l.copying = nil
 }
 
 // touchedRoom returns memory for keepAllSlotsIn that has been written once, since getting new memory takes longer than filling it.
-func touchedRoom(slots, series, cohorts int) *liveSet {
+func touchedRoom(slots, series, cohorts uint32) *liveSet {
 	var room liveSet
 	touch(&room.places, slots)
 	touch(&room.series, series)
@@ -108,9 +109,13 @@ func touchedRoom(slots, series, cohorts int) *liveSet {
 	return &room
 }
 
-func touch[T any](list *[]T, n int) {
-	*list = make([]T, n+n/64)
-	clear(*list)
+func touch[T any](list *paged.List[T], n uint32) {
+	var zero T
+	list.Expect(n + n/64)
+	list.Extend(n + n/64)
+	for _, x := range list.All() {
+		*x = zero
+	}
 }
 
 // writesReachFar reports whether a sample may change other series than its own, as that of a replica's stream does.
@@ -118,14 +123,13 @@ func (st *state) writesReachFar() bool {
 	return !st.replicas.IsEmpty() || !st.legacy.IsEmpty() || !st.writers.IsEmpty()
 }
 
-// keepSlotsOf comes before an entry is applied. Those of the series that it defines are kept as they are found.
+// keepSlotsOf comes before an entry is applied. Those of the series that it defines, ages or retires are kept as they are found.
 func (sh *Shard) keepSlotsOf(b *batch.Batch) {
 	l := &sh.live
 	if l.copying == nil {
 		return
 	}
-	isWrite := b.Upkeep == nil && !b.Sweep && b.Step == nil
-	if !isWrite || len(b.Runs) > 0 || sh.writesReachFar() {
+	if b.Step != nil || len(b.Runs) > 0 || sh.writesReachFar() {
 		l.keepAllSlots()
 		return
 	}

@@ -54,7 +54,7 @@ func (st *state) snapshot() *snapshot {
 	out.series = newSeriesCopy(l)
 	out.text = l.pool.Text
 	out.renewals = l.pool.Renewals
-	out.seriesCount = len(l.series)
+	out.seriesCount = int(l.series.Len())
 	for _, m := range l.metrics {
 		out.typed = append(out.typed, m.typed)
 	}

@@ -45,7 +45,7 @@ func FuzzState(f *testing.F) {
 		if st, err := decodeState(data, nil); err == nil {
 			again, err := decodeState(st.encoded(), nil)
 			require.NoError(t, err)
-			require.Equal(t, len(st.live.series), len(again.live.series))
+			require.Equal(t, int(st.live.series.Len()), int(again.live.series.Len()))
 		}
 	})
 }

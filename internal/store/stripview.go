@@ -198,7 +198,7 @@ func (sh *Shard) noteSought(r *StripReader) {
 	var room [viewStrips]uintptr
 	lines := room[:0]
 	for _, u := range r.unsought {
-		lines = append(lines, uintptr(unsafe.Pointer(&sh.live.places[sh.arena.Slot(u.strip, u.lanes.First())])))
+		lines = append(lines, uintptr(unsafe.Pointer(sh.live.places.At(sh.arena.Slot(u.strip, u.lanes.First())))))
 	}
 	lane.Prefetch(lines)
 	r.recall()

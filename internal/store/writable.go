@@ -8,7 +8,7 @@ import (
 
 // Slots returns a number that is above the slot of every live series.
 func (sh *Shard) Slots() (n uint32) {
-	sh.reading(func() { n = uint32(len(sh.live.places)) })
+	sh.reading(func() { n = sh.live.slots() })
 	return n
 }
 
@@ -32,7 +32,7 @@ func (sh *Shard) SumWritable(first, end uint32, hash func(name, value string) La
 		text = sh.live.pool.Text
 		var last *metric
 		var admits bool
-		for slot := first; slot < min(end, uint32(len(sh.live.places))); slot++ {
+		for slot := first; slot < min(end, sh.live.slots()); slot++ {
 			s := sh.live.inSlot(slot)
 			if s == nil || sh.isLoaded(slot) {
 				continue

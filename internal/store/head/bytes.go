@@ -8,6 +8,6 @@ func (a *Arena) StripBytes(series int) int64 {
 		openEntry = 14 // of strips.open, which is two thirds full
 		perStrip  = int(unsafe.Sizeof(strip{})+unsafe.Sizeof(Table{})) + padding
 	)
-	scattered := cap(a.scattered) * int(unsafe.Sizeof(a.scattered[0]))
-	return int64(cap(a.all)*perStrip + len(a.open)*openEntry + scattered + series*trackSize)
+	scattered := int(a.scattered.Bytes())
+	return int64(int(a.all.Cap())*perStrip + len(a.open)*openEntry + scattered + series*trackSize)
 }

@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/store/paged"
 )
 
 // Buffer is a series' way to its samples. It has no pointers, and the zero value has no place yet.
@@ -55,8 +56,8 @@ func (b *Buffer) Forget() { b.place &^= isKnown }
 
 // generation is what a shard's series have been given between two checkpoints.
 type generation struct {
-	tables []Table // the first of each strip, by its number; those that are missing are empty
-	splits []Table // see Table.next
+	tables paged.List[Table] // the first of each strip, by its number; those that are missing are empty
+	splits []Table           // see Table.next
 	slabs  []slab
 }
 
@@ -80,11 +81,11 @@ var noSamples Table
 
 // Table returns the table of the lowest lane of want, and those of want that have no other table. It may be empty.
 func (g *generation) Table(strip uint32, want lane.Mask) (*Table, lane.Mask) {
-	if int(strip) >= len(g.tables) {
+	if strip >= g.tables.Len() {
 		return &noSamples, want
 	}
 	lowest := want & -want
-	for t := &g.tables[strip]; ; t = &g.splits[t.next-1] {
+	for t := g.tables.At(strip); ; t = &g.splits[t.next-1] {
 		if t.lanes&lowest != 0 {
 			return t, want & t.lanes
 		}
@@ -179,8 +180,8 @@ func (t *Table) size() int { return t.Len() * max(int(t.stride), 1) }
 
 // firstTable returns a strip's first table, which may be noSamples.
 func (a *Arena) firstTable(strip uint32) *Table {
-	if int(strip) < len(a.current.tables) {
-		return &a.current.tables[strip]
+	if strip < a.current.tables.Len() {
+		return a.current.tables.At(strip)
 	}
 	return &noSamples
 }
@@ -188,9 +189,12 @@ func (a *Arena) firstTable(strip uint32) *Table {
 // findTable returns the table for the samples of a live series that has no track in its strip's first.
 func (a *Arena) findTable(p Place) *Table {
 	g := &a.current
-	g.tables = extend(g.tables, len(a.all))
-	first := &g.tables[p.Strip]
-	missing := a.all[p.Strip].live &^ first.lanes
+	if p.Strip >= g.tables.Len() {
+		g.tables.Expect(a.all.Cap())
+		g.tables.Extend(a.all.Len())
+	}
+	first := g.tables.At(p.Strip)
+	missing := a.all.At(p.Strip).live &^ first.lanes
 	for t := first; t.next != 0; {
 		t = &g.splits[t.next-1]
 		if t.lanes&p.mask() != 0 {
@@ -257,8 +261,8 @@ func tableOfOne(i int, samples *block.Samples) *Table {
 
 // Freeze starts a new generation, and returns the last. Reads see its samples until Thaw.
 func (a *Arena) Freeze() *Frozen {
-	for number := range min(len(a.all), len(a.current.tables)) {
-		a.all[number].stride = a.current.tables[number].stride
+	for number := range min(a.all.Len(), a.current.tables.Len()) {
+		a.all.At(number).stride = a.current.tables.At(number).stride
 	}
 	a.frozen = &Frozen{a.current, a.dead()}
 	a.current = generation{}
@@ -269,12 +273,12 @@ func (a *Arena) Freeze() *Frozen {
 // Prefetch asks for the head of one strip's first table, and for the first of the data of another's, to be brought into the
 // processor's cache.
 func (f *Frozen) Prefetch(head, data uint32) {
-	if int(max(head, data)) >= len(f.tables) {
+	if max(head, data) >= f.tables.Len() {
 		return
 	}
 	var lines [16]uintptr
-	lines[0] = uintptr(unsafe.Pointer(&f.tables[head]))
-	t, n := &f.tables[data], 1
+	lines[0] = uintptr(unsafe.Pointer(f.tables.At(head)))
+	t, n := f.tables.At(data), 1
 	for at := 0; at < t.rowAt(t.Len()) && n < len(lines); at += cacheLine {
 		lines[n] = uintptr(unsafe.Pointer(&t.data[at]))
 		n++

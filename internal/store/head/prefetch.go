@@ -14,11 +14,11 @@ const StripLines = 3
 // AppendStripLines appends the addresses of what AppendRowLines reads, for lane.Prefetch. Asking for those of many strips, and
 // then for their rows, overlaps the cache misses.
 func (a *Arena) AppendStripLines(lines []uintptr, strip uint32) []uintptr {
-	if int(strip) >= min(len(a.all), len(a.current.tables)) {
+	if strip >= min(a.all.Len(), a.current.tables.Len()) {
 		return lines
 	}
-	s := &a.all[strip] // which may lie in two lines
-	return append(lines, uintptr(unsafe.Pointer(s)), uintptr(unsafe.Pointer(&s.odd)), uintptr(unsafe.Pointer(&a.current.tables[strip])))
+	s := a.all.At(strip) // which may lie in two lines
+	return append(lines, uintptr(unsafe.Pointer(s)), uintptr(unsafe.Pointer(&s.odd)), uintptr(unsafe.Pointer(a.current.tables.At(strip))))
 }
 
 // AppendRowLines appends the addresses of the tracks of a strip's first table, and of its rows about two times.
@@ -83,9 +83,8 @@ type Lanes struct {
 
 // AppendHeadLines appends the addresses of what AppendLaneLines reads, for lane.Prefetch.
 func (a *Arena) AppendHeadLines(lines []uintptr, strips []Lanes) []uintptr {
-	first := uintptr(unsafe.Pointer(unsafe.SliceData(a.current.tables)))
 	for _, s := range strips {
-		lines = append(lines, first+uintptr(s.Strip)*unsafe.Sizeof(Table{}))
+		lines = append(lines, a.current.tables.Address(s.Strip))
 	}
 	return lines
 }

@@ -9,7 +9,7 @@ import (
 // moved from size to size, and the rows of one entry would lie on as many pages. So neighbouring strips keep their first tables
 // in one slab. A table that outgrows its part moves out, and once a few have, all move to a new slab.
 const (
-	slabStrips = 256
+	slabStrips = 256 // which divides paged.PageLen
 	// A slab is renewed when the memory that its tables have taken elsewhere is over one in slabShare of its size, and
 	// over leastOutside.
 	slabShare    = 16
@@ -68,24 +68,24 @@ func (s *slab) release() {
 // noteGrowth follows each move of a strip's first table to memory of its own.
 func (a *Arena) noteGrowth(strip uint32, share int) {
 	g := &a.current
-	n := int(strip / slabStrips)
-	g.slabs = extend(g.slabs, n+1)
+	n := strip / slabStrips
+	g.slabs = extend(g.slabs, int(n)+1)
 	s := &g.slabs[n]
-	s.outside += len(g.tables[strip].data)
+	s.outside += len(g.tables.At(strip).data)
 	if s.outside > max(s.size/share, leastOutside) {
 		old := *s
-		*s = a.gather(n*slabStrips, min((n+1)*slabStrips, len(g.tables), len(a.all)))
+		*s = a.gather(n*slabStrips, min((n+1)*slabStrips, g.tables.Len(), a.all.Len()))
 		old.release()
 	}
 }
 
 // gather moves the first tables of the strips [from, to) to a new slab. Each gets room to grow,
 // and one that has no track yet gets room to begin.
-func (a *Arena) gather(from, to int) slab {
+func (a *Arena) gather(from, to uint32) slab {
 	var sizes [slabStrips]int
-	tables := a.current.tables[from:to]
+	tables := a.current.tables.Slice(from, to)
 	for i := range tables {
-		t, s := &tables[i], &a.all[from+i]
+		t, s := &tables[i], a.all.At(from+uint32(i))
 		if lanes := t.lanes | s.live; lanes != 0 {
 			size := t.ampleSize(lanes.Len()*trackSize, t.Len(), int(max(t.stride, s.stride)))
 			sizes[i] = (size + 7) &^ 7 // which aligns the next one's tracks

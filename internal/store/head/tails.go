@@ -20,10 +20,10 @@ type Tails struct {
 // Tails copies so many milliseconds of the strips' first tables. lanes has those to keep, by strip.
 func (f *Frozen) Tails(lanes []lane.Mask, span int64) *Tails {
 	firstRow := func(t *Table) int { return max(t.After(t.newest-span)-1, 0) }
-	ts := &Tails{places: make([]uint32, min(len(lanes), len(f.tables)))}
+	ts := &Tails{places: make([]uint32, min(len(lanes), int(f.tables.Len())))}
 	total := 0
 	for strip := range ts.places {
-		if t := &f.tables[strip]; lanes[strip]&t.lanes != 0 && t.rows > 0 {
+		if t := f.tables.At(uint32(strip)); lanes[strip]&t.lanes != 0 && t.rows > 0 {
 			ts.kept = append(ts.kept, lanes[strip]&t.lanes)
 			ts.places[strip] = uint32(len(ts.kept))
 			total += t.sizeFrom(firstRow(t))
@@ -38,7 +38,7 @@ func (f *Frozen) Tails(lanes []lane.Mask, span int64) *Tails {
 		if place == 0 {
 			continue
 		}
-		t, tail := &f.tables[strip], &ts.tables[place-1]
+		t, tail := f.tables.At(uint32(strip)), &ts.tables[place-1]
 		from := firstRow(t)
 		size := t.sizeFrom(from)
 		tail.data = memory[:0:size]
@@ -53,10 +53,10 @@ func (t *Table) sizeFrom(row int) int { return (t.rowAt(t.Len()-row) + padding +
 
 // Span returns the time from the first row of a strip's first table to its last.
 func (f *Frozen) Span(strip uint32) int64 {
-	if int(strip) >= len(f.tables) {
+	if strip >= f.tables.Len() {
 		return 0
 	}
-	return f.tables[strip].newest - f.tables[strip].origin
+	return f.tables.At(strip).newest - f.tables.At(strip).origin
 }
 
 // SetTails follows Thaw, with the tails of that generation. nil drops them.

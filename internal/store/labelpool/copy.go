@@ -28,20 +28,62 @@ type Copier struct {
 // own, the table would take more memory than the labels.
 const cachedPairs = 1<<16 - 1
 
-// Renew replaces p with an empty Pool whose pairs are in d, and returns the means to bring over the sets that are still in use.
-func (p *Pool) Renew(d *Dictionary) *Copier {
-	old := *p
-	*p = New(d)
-	p.Renewals = old.Renewals + 1
-	c := &Copier{from: old.Text, to: p, pool: p}
-	if old.Uses(d) {
-		c.samePairs = true
-		p.pairs = old.pairs
-		p.token = old.token
-		p.brought = old.brought
-		p.told.added = old.told.added - old.told.freed // The Dictionary has counted the sets that stay.
+// Renewal fills a Pool that is to replace another. It shares nothing with that but the Dictionary, and so needs none of its locks.
+type Renewal struct {
+	copier   Copier
+	next     Pool
+	setBytes int // of the old Pool, until the copier has made room for those
+}
+
+// Renewal begins an empty Pool whose pairs are in d.
+func (p *Pool) Renewal(d *Dictionary) *Renewal {
+	r := &Renewal{next: New(d)}
+	r.next.Renewals = p.Renewals + 1
+	r.copier = Copier{to: &r.next, pool: &r.next, samePairs: p.Uses(d)}
+	r.setBytes = len(p.Sets)
+	return r
+}
+
+// IsOf reports whether p has not been replaced since r began.
+func (r *Renewal) IsOf(p *Pool) bool { return r.next.Renewals == p.Renewals+1 }
+
+// from prepares the copier for a Text of the old Pool, which may have grown.
+func (r *Renewal) from(t *Text) *Copier {
+	if r.setBytes > 0 {
+		r.copier.expect(r.setBytes)
+		r.setBytes = 0
 	}
-	return c.expect(len(old.Sets))
+	if len(r.copier.from.Sets) != len(t.Sets) {
+		r.copier.from = *t
+	}
+	return &r.copier
+}
+
+// Copy returns the Ref that a set of the old Pool has in the new one.
+func (r *Renewal) Copy(t *Text, ref Ref) Ref { return r.from(t).Copy(ref) }
+
+// Base is Copy for Ref.Base alone.
+func (r *Renewal) Base(t *Text, base uint32) uint32 { return r.from(t).base(base) }
+
+// Variant is Copy for Ref.Variant alone.
+func (r *Renewal) Variant(t *Text, variant uint32) uint32 {
+	if variant == 0 {
+		return 0
+	}
+	return r.from(t).variant(variant)
+}
+
+// Finish replaces the old Pool, of which so many sets are still in use. All of those must have been copied.
+func (r *Renewal) Finish(p *Pool, live int) {
+	if r.copier.samePairs {
+		r.next.pairs = p.pairs
+		r.next.token = p.token
+		r.next.brought = p.brought
+		r.next.told.added = p.told.added - p.told.freed // The Dictionary has counted the sets that stay.
+	}
+	r.next.Added = live
+	*p = r.next
+	p.SetLive(live)
 }
 
 // expect spares the growth of the tables, for sets with so many bytes.
@@ -57,9 +99,6 @@ func (c *Copier) expect(setBytes int) *Copier {
 
 // Copy returns the Ref that a set has in the destination.
 func (c *Copier) Copy(r Ref) Ref {
-	if c.pool != nil {
-		c.pool.Added++
-	}
 	if c.lastBase.from != r.Base+1 {
 		c.lastBase.from = r.Base + 1
 		c.lastBase.to = c.base(r.Base)

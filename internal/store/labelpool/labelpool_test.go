@@ -73,12 +73,19 @@ func TestEverySetComesBack(t *testing.T) {
 	require.Empty(t, again.Added.Sets)
 	restorer := restored.Restore(stored)
 	sameDictionary, otherDictionary := p, p
-	toSame, toOther := sameDictionary.Renew(p.dictionary), otherDictionary.Renew(NewDictionary())
+	toSame, toOther := p.Renewal(p.dictionary), p.Renewal(NewDictionary())
+	inSame, inOther := map[Ref]Ref{}, map[Ref]Ref{}
+	for ref := range want {
+		inSame[ref] = toSame.Copy(&p.Text, ref)
+		inOther[ref] = Ref{toOther.Base(&p.Text, ref.Base), toOther.Variant(&p.Text, ref.Variant)}
+	}
+	toSame.Finish(&sameDictionary, len(want))
+	toOther.Finish(&otherDictionary, len(want))
 	for ref, lset := range want {
 		back, whole := restorer.Copy(saved[ref])
 		require.True(t, whole)
 		require.Equal(t, wire.AppendLabels(nil, lset), restored.Append(nil, back))
-		copies := map[*Text]Ref{&original: ref, &restored.Text: back, &sameDictionary.Text: toSame.Copy(ref), &otherDictionary.Text: toOther.Copy(ref)}
+		copies := map[*Text]Ref{&original: ref, &restored.Text: back, &sameDictionary.Text: inSame[ref], &otherDictionary.Text: inOther[ref]}
 		name := text()
 		for in, ref := range copies {
 			require.True(t, labels.Equal(lset, in.Labels(ref)))
@@ -145,11 +152,11 @@ func TestADictionaryIsReplacedOnlyWhenMuchOfItIsUnused(t *testing.T) {
 		runtime.GC() // It frees the Dictionary before.
 		d := ds.Current()
 		replaced = !p.Uses(d)
-		c := p.Renew(d)
+		r := p.Renewal(d)
 		for i := range refs {
-			refs[i] = c.Copy(refs[i])
+			refs[i] = r.Copy(&p.Text, refs[i])
 		}
-		p.SetLive(n)
+		r.Finish(&p, n)
 		return replaced
 	}
 	require.False(t, keep(30_000), "growth leaves nothing unused")
@@ -174,7 +181,7 @@ func TestNoThirdDictionaryBeginsWhileTheFirstIsRead(t *testing.T) {
 	}
 	retired := churn()
 	require.False(t, p.Uses(ds.Current()))
-	p.Renew(ds.Current())
+	p.Renewal(ds.Current()).Finish(&p, 0)
 	churn()
 	runtime.GC()
 	require.True(t, p.Uses(ds.Current()))
