@@ -2,11 +2,10 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"io"
-	"iter"
 	"math"
 	"slices"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
@@ -42,8 +41,10 @@ func (c *capture) pack(out io.Writer) error {
 	p := &packer{capture: c, w: segment.NewWriter(out)}
 	p.w.Expect(len(c.written))
 	var clock yield.Clock
-	for siblings := range c.byStrip() {
-		if err := p.addSiblings(siblings); err != nil {
+	series := c.sortByStrip()
+	for i := range series.strips {
+		series.prefetch(i, c.frozen)
+		if err := p.addSiblings(series.siblings(i)); err != nil {
 			return err
 		}
 		clock.Tick()
@@ -51,46 +52,84 @@ func (c *capture) pack(out io.Writer) error {
 	return c.finish(p.w)
 }
 
-// byStrip visits the series of each strip, in the order of their sources. Siblings are mostly neighbours already, so it sorts runs of them.
-func (c *capture) byStrip() iter.Seq[[]written] {
-	series := c.written
-	type run struct {
-		source   uint64
-		strip    uint32
-		from, to int32
+// seriesByStrip is the series of a capture, with those of one strip together.
+type seriesByStrip struct {
+	series []written
+	strips []stripSpan // in the order of their sources
+}
+
+type stripSpan struct {
+	source   uint64
+	number   uint32
+	from, to int32 // in series
+}
+
+// sortByStrip counts the series into their strips' places. After hours of churn, few siblings have neighbouring slots.
+func (c *capture) sortByStrip() seriesByStrip {
+	var numbers uint32
+	for i := range c.written {
+		numbers = max(numbers, c.written[i].place.Strip+1)
 	}
-	var runs []run
-	for i, s := range series {
-		n := len(runs)
-		if n == 0 || runs[n-1].source != s.key.Source() || runs[n-1].strip != s.place.Strip {
-			runs = append(runs, run{s.key.Source(), s.place.Strip, int32(i), int32(i)})
-		}
-		runs[len(runs)-1].to++
+	next := make([]int32, numbers+1) // by strip: where its next series goes
+	for i := range c.written {
+		next[c.written[i].place.Strip+1]++
 	}
-	compare := func(a, b run) int {
-		if a.source != b.source {
-			return cmp.Compare(a.source, b.source)
-		}
-		return cmp.Compare(a.strip, b.strip)
+	for number := range numbers {
+		next[number+1] += next[number]
 	}
-	slices.SortFunc(runs, compare)
-	return func(visit func([]written) bool) {
-		var siblings []written
-		for i, r := range runs {
-			const headsAhead, dataAhead = 4, 2 // A table's data is found through its head.
-			if i+headsAhead < len(runs) {
-				c.frozen.Prefetch(runs[i+headsAhead].strip, runs[i+dataAhead].strip)
+	out := seriesByStrip{series: make([]written, len(c.written)), strips: make([]stripSpan, 0, numbers)}
+	for _, s := range c.written {
+		out.series[next[s.place.Strip]] = s
+		next[s.place.Strip]++
+	}
+	var from int32
+	for number, end := range next[:numbers] {
+		for from < end {
+			to := end
+			if number == 0 { // These have no strip, and so may be of any source.
+				to = from + 1
 			}
-			siblings = append(siblings, series[r.from:r.to]...)
-			if i+1 < len(runs) && compare(r, runs[i+1]) == 0 {
-				continue
-			}
-			if !visit(siblings) {
-				return
-			}
-			siblings = siblings[:0]
+			out.strips = append(out.strips, stripSpan{out.series[from].key.Source(), uint32(number), from, to})
+			from = to
 		}
 	}
+	out.strips = sortBySource(out.strips)
+	return out
+}
+
+// sortBySource keeps the order of one source's strips.
+func sortBySource(strips []stripSpan) []stripSpan {
+	const sourceBits, digitBits = 48, 8
+	other := make([]stripSpan, len(strips))
+	for shift := 0; shift < sourceBits; shift += digitBits {
+		var next [1<<digitBits + 1]int32
+		for i := range strips {
+			next[int(uint8(strips[i].source>>shift))+1]++
+		}
+		for digit := range 1 << digitBits {
+			next[digit+1] += next[digit]
+		}
+		for _, s := range strips {
+			digit := uint8(s.source >> shift)
+			other[next[digit]] = s
+			next[digit]++
+		}
+		strips, other = other, strips
+	}
+	return strips
+}
+
+func (s *seriesByStrip) siblings(i int) []written { return s.series[s.strips[i].from:s.strips[i].to] }
+
+// prefetch asks for what the strips after strip i will need.
+func (s *seriesByStrip) prefetch(i int, frozen *head.Frozen) {
+	const headsAhead, dataAhead = 4, 2 // A table's data is found through its head.
+	if i+headsAhead >= len(s.strips) {
+		return
+	}
+	frozen.Prefetch(s.strips[i+headsAhead].number, s.strips[i+dataAhead].number)
+	siblings := s.siblings(i + dataAhead)
+	lane.PrefetchAll(unsafe.Slice((*byte)(unsafe.Pointer(&siblings[0])), len(siblings)*int(unsafe.Sizeof(written{}))))
 }
 
 // finish ends a file with the catalog of the captured retirees.

@@ -54,6 +54,9 @@ func (p *FloatPacker) Scan(vs []float64) {
 	}
 }
 
+// IsFinite reports whether the values and their sum are.
+func (p *FloatPacker) IsFinite() bool { return p.described }
+
 // Decimals returns the values as integers, if each is exactly float64(integer) / 10^places. Otherwise it returns nil.
 func (p *FloatPacker) Decimals() (ints []int64, places byte) {
 	if p.kind == kindBits || p.fixed || len(p.odd) > 0 {

@@ -12,6 +12,7 @@ type Stored struct{ Pairs, Sets []byte }
 // Saved tells where a Stored has the sets of one Text, without its bytes. The zero value has none.
 type Saved struct {
 	PairBytes, SetBytes int // of the Stored
+	textBytes           int // of the Text's sets then
 
 	// places has two varints for each set, in the order of the Text: its offset there and in the Stored, each minus that of the
 	// set before. It takes about a byte a series.
@@ -62,7 +63,7 @@ func NewSaver(from Text, earlier Saved) *Saver {
 	}
 
 	const pairBytes = 3 // for each byte of sets, in Kubernetes' series
-	setBytes := max(len(from.Sets)-earlier.SetBytes, 0)
+	setBytes := len(from.Sets) - earlier.textBytes
 	s.Added = Stored{Pairs: make([]byte, 0, pairBytes*setBytes), Sets: make([]byte, 0, setBytes)}
 	s.copier.expect(setBytes)
 	return s
@@ -98,6 +99,7 @@ func (s *Saver) find(from uint32) (to uint32, known bool) {
 // Saved returns the earlier sets and the added ones.
 func (s *Saver) Saved() Saved {
 	out := s.earlier
+	out.textBytes = len(s.copier.from.Sets)
 	out.PairBytes += len(s.Added.Pairs)
 	out.SetBytes += len(s.Added.Sets)
 	if len(s.Added.Sets) == 0 {

@@ -51,30 +51,24 @@ func (j *joiner) reset(floor int64) {
 	j.pending.resize(0)
 }
 
-// add says that a lane of the strip has samples in the record or strip at an offset.
-func (j *joiner) add(s *Segment, at int, k Key, to int) (err error) {
+// add says that a lane of the strip has samples in a part of s.
+func (j *joiner) add(s *Segment, from part, k Key, to int) error {
 	j.pending.Keys[to] = k
 	j.pending.Used |= lane.Only(to)
-	i := slices.IndexFunc(j.holders, func(h *holder) bool { return h.segment == s && h.at == at })
-	if i < 0 {
-		i = len(j.holders)
-		j.holders = resized(j.holders, i+1)
-		if j.holders[i] == nil {
-			j.holders[i] = new(holder)
-		}
-		if err := j.holders[i].open(s, at, k, j.floor); err != nil {
-			return err
+	for _, h := range j.holders {
+		if h.at == int(from.at) && h.segment == s {
+			h.lanes.add(int(from.lane), to)
+			return nil
 		}
 	}
-	h, from := j.holders[i], 0
-	if h.inStrip {
-		from = h.strip.Lane(k)
+	i := len(j.holders)
+	j.holders = resized(j.holders, i+1)
+	if j.holders[i] == nil {
+		j.holders[i] = new(holder)
 	}
-	if from < 0 {
-		return block.ErrCorrupt
-	}
-	h.lanes.add(from, to)
-	return nil
+	err := j.holders[i].open(s, int(from.at), k, j.floor)
+	j.holders[i].lanes.add(int(from.lane), to)
+	return err
 }
 
 func (h *holder) open(s *Segment, at int, k Key, floor int64) (err error) {
@@ -93,6 +87,9 @@ func (h *holder) open(s *Segment, at int, k Key, floor int64) (err error) {
 
 // targets returns the lanes of the new strip that h has samples for.
 func (h *holder) targets() (lanes lane.Mask) {
+	if !h.lanes.moves {
+		return h.lanes.from
+	}
 	for from := range h.lanes.from.All() {
 		lanes |= lane.Only(int(h.lanes.to[from]))
 	}
@@ -148,6 +145,9 @@ func (j *joiner) evict() error {
 		}
 	}
 	for _, h := range j.holders {
+		if h.targets()&^j.pending.Used == 0 {
+			continue
+		}
 		for from := range h.lanes.from.All() {
 			if !j.pending.Used.Has(int(h.lanes.to[from])) {
 				h.lanes.from &^= lane.Only(from)
@@ -204,6 +204,9 @@ func (j *joiner) join(w *Writer, p piece, alone bool) error {
 			return err
 		}
 		return w.copyTile(&h.strip, p.k, &j.tile)
+	}
+	if linesUp && alone && p.MinT >= j.floor {
+		return j.pending.appendTile(&h.strip, p.k, &j.tile, h.lanes.from)
 	}
 	r := &j.loaded
 	if err := j.load(r, p); err != nil {

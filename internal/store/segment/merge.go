@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -62,10 +61,14 @@ type merger struct {
 
 	// The source in hand.
 	series []mergedSeries // in key order
+	byKey  buckets        // of series
 	parts  []part
+	strips []inputStrip
 	plans  []plan
 
 	// Scratch.
+	heads    []Key // by input
+	order    []uint64
 	strip    Strip
 	timeline block.Timeline
 	records  []block.Record
@@ -75,16 +78,18 @@ type merger struct {
 
 // part is the record or strip in which one input has a series.
 type part struct {
-	input, at int
-	inStrip   bool
+	at      uint32
+	input   uint16
+	lane    uint8
+	inStrip bool // This and lane are set by findStrips.
 }
 
 type mergedSeries struct {
 	key      Key
-	from, to int  // in parts
+	from, to int32 // in parts
+	plan     int32 // or noPlan
+	lane     uint8
 	floats   bool // it has no histogram
-	plan     int  // or noPlan
-	lane     int
 }
 
 const noPlan = -1
@@ -92,16 +97,24 @@ const noPlan = -1
 // plan is a strip of the output.
 type plan struct {
 	used   lane.Mask
-	series [lane.Count]int
+	series [lane.Count]int32
 }
 
-func (m *merger) partsOf(i int) []part { return m.parts[m.series[i].from:m.series[i].to] }
+// inputStrip is a strip of an input, as a plan that would copy it.
+type inputStrip struct {
+	plan
+	part
+}
+
+func (m *merger) partsOf(i int32) []part { return m.parts[m.series[i].from:m.series[i].to] }
 
 func (m *merger) mergeSources(ctx context.Context) error {
-	for _, s := range m.inputs {
+	m.heads = make([]Key, len(m.inputs))
+	for i, s := range m.inputs {
 		if err := s.records.verify(0, s.records.len()); err != nil {
 			return err
 		}
+		m.readHead(i)
 	}
 	goesOn := func() bool {
 		m.clock.Tick()
@@ -112,7 +125,7 @@ func (m *merger) mergeSources(ctx context.Context) error {
 		for i := 0; i < len(m.plans) && err == nil && goesOn(); i++ {
 			err = m.writeStrip(&m.plans[i])
 		}
-		for i := 0; i < len(m.series) && err == nil; i++ {
+		for i := int32(0); int(i) < len(m.series) && err == nil; i++ {
 			if m.series[i].plan == noPlan && goesOn() {
 				err = m.writeRecord(i)
 			}
@@ -124,81 +137,138 @@ func (m *merger) mergeSources(ctx context.Context) error {
 	return errors.Join(m.w.err, ctx.Err())
 }
 
-func (m *merger) leastKey() (least Key, found bool) {
-	for i, s := range m.inputs {
-		if m.next[i] < s.records.len() {
-			if k := s.records.key(m.next[i]); !found || k.less(least) {
-				least, found = k, true
-			}
-		}
-	}
-	return least, found
-}
-
 // listSource lists the series of the next source, if there is one.
 func (m *merger) listSource() bool {
 	m.series = m.series[:0]
 	m.parts = m.parts[:0]
 	m.plans = m.plans[:0]
+	m.strips = m.strips[:0]
 	for {
-		k, more := m.leastKey()
+		k, more := Key{}, false
+		for i, head := range m.heads {
+			if m.next[i] < m.inputs[i].records.len() && (!more || head.less(k)) {
+				k = head
+				more = true
+			}
+		}
 		if !more || (len(m.series) > 0 && k.Source() != m.series[0].key.Source()) {
 			return len(m.series) > 0
 		}
 		from := len(m.parts)
-		for i, s := range m.inputs {
-			if m.next[i] < s.records.len() && s.records.key(m.next[i]) == k {
-				at := s.records.offset(m.next[i])
-				m.parts = append(m.parts, part{i, at, block.IsStrip(s.data, at)})
+		for i, head := range m.heads {
+			if t := &m.inputs[i].records; head == k && m.next[i] < t.len() {
+				m.parts = append(m.parts, part{at: uint32(t.offset(m.next[i])), input: uint16(i)})
 				m.next[i]++
+				m.readHead(i)
 			}
 		}
-		m.series = append(m.series, mergedSeries{key: k, from: from, to: len(m.parts), plan: noPlan})
+		m.series = append(m.series, mergedSeries{key: k, from: int32(from), to: int32(len(m.parts)), plan: noPlan})
 	}
+}
+
+func (m *merger) readHead(input int) {
+	if t := &m.inputs[input].records; m.next[input] < t.len() {
+		m.heads[input] = t.key(m.next[input])
+	}
+}
+
+// find returns the index of a series of the source, or -1.
+func (m *merger) find(k Key) int32 {
+	bucket := m.byKey.of(k)
+	from, to := m.byKey.starts[bucket], m.byKey.starts[bucket+1]
+	for to-from > 1 {
+		if middle := (from + to) / 2; k.less(m.series[middle].key) {
+			to = middle
+		} else {
+			from = middle
+		}
+	}
+	if from == to || m.series[from].key != k {
+		return -1
+	}
+	return from
+}
+
+// findStrips lists the inputs' strips of the source.
+func (m *merger) findStrips() error {
+	m.byKey.reset(len(m.series))
+	for i := range m.series {
+		m.byKey.count(m.series[i].key)
+	}
+	m.byKey.sum()
+	for i := range int32(len(m.series)) {
+		for _, p := range m.partsOf(i) {
+			if p.inStrip || !block.IsStrip(m.inputs[p.input].data, int(p.at)) {
+				continue
+			}
+			if err := m.addStrip(p, m.series[i].key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addStrip lists the strip that has a part of some series, and completes the parts of all its lanes.
+func (m *merger) addStrip(of part, k Key) error {
+	m.timeline.Reset(math.MinInt64, math.MinInt64)
+	if _, err := m.strip.open(&m.timeline, m.inputs[of.input].data, int(of.at), k); err != nil {
+		return err
+	}
+	listed := inputStrip{plan{used: m.strip.Used}, of}
+	for rest := listed.used; rest != 0; rest &= rest - 1 {
+		l := rest.First()
+		i := m.find(m.strip.Key(l))
+		if i < 0 {
+			return block.ErrCorrupt
+		}
+		parts := m.partsOf(i)
+		j := slices.Index(parts, of)
+		if j < 0 {
+			return block.ErrCorrupt
+		}
+		parts[j].inStrip = true
+		parts[j].lane = uint8(l)
+		listed.series[l] = i
+	}
+	m.strips = append(m.strips, listed)
+	return nil
 }
 
 // planStrips gives series the lanes that they have in the newest input, since those are the likeliest to be their lanes in memory.
 func (m *merger) planStrips() error {
-	if len(m.series) == 1 {
-		return nil
+	if err := m.findStrips(); err != nil || len(m.series) == 1 {
+		return err
 	}
-	type listed struct {
-		part
-		key Key // of any lane
-	}
-	var strips []listed
-	for i := range m.series {
+	for i := range int32(len(m.series)) {
 		if err := m.noteFloats(i); err != nil {
 			return err
 		}
-		for _, p := range m.partsOf(i) {
-			if p.inStrip {
-				strips = append(strips, listed{p, m.series[i].key})
+	}
+	for input := range slices.Backward(m.inputs) {
+		m.order = m.order[:0]
+		for i := range m.strips {
+			if s := &m.strips[i]; int(s.input) == input {
+				m.order = append(m.order, uint64(s.at)<<32|uint64(i))
 			}
 		}
-	}
-	slices.SortFunc(strips, func(a, b listed) int { return cmp.Or(b.input-a.input, a.at-b.at) })
-	for _, s := range slices.CompactFunc(strips, func(a, b listed) bool { return a.part == b.part }) {
-		m.timeline.Reset(math.MinInt64, math.MinInt64)
-		if _, err := m.strip.open(&m.timeline, m.inputs[s.input].data, s.at, s.key); err != nil {
-			return err
-		}
-		if err := m.planLanes(&m.strip); err != nil {
-			return err
+		slices.Sort(m.order)
+		for _, x := range m.order {
+			m.planLanes(&m.strips[uint32(x)].plan)
 		}
 	}
 	m.planRecords()
 	return nil
 }
 
-func (m *merger) noteFloats(i int) (err error) {
+func (m *merger) noteFloats(i int32) (err error) {
 	s, r := &m.series[i], &m.records[0]
 	s.floats = true
 	for _, p := range m.partsOf(i) {
 		if p.inStrip || !s.floats {
 			continue
 		}
-		if err := r.Open(m.inputs[p.input].data, p.at, s.key.seed()); err != nil {
+		if err := r.Open(m.inputs[p.input].data, int(p.at), s.key.seed()); err != nil {
 			return err
 		}
 		if s.floats, err = r.Floats(); err != nil {
@@ -209,19 +279,13 @@ func (m *merger) noteFloats(i int) (err error) {
 }
 
 // planLanes places those series of an input's strip that have no place yet. They keep their lanes, beside their siblings if there is room.
-func (m *merger) planLanes(from *Strip) error {
-	var rest plan
-	home := noPlan
-	for l := range from.Used.All() {
-		i, found := slices.BinarySearchFunc(m.series, from.Key(l), func(s mergedSeries, k Key) int { return s.key.Compare(k) })
-		if !found {
-			return block.ErrCorrupt
-		}
-		switch s := &m.series[i]; {
+func (m *merger) planLanes(from *plan) {
+	rest, home := plan{series: from.series}, int32(noPlan)
+	for l := range from.used.All() {
+		switch s := &m.series[from.series[l]]; {
 		case s.plan == noPlan && s.floats:
 			rest.used |= lane.Only(l)
-			rest.series[l] = i
-		case s.plan != noPlan && s.lane == l:
+		case s.plan != noPlan && int(s.lane) == l:
 			home = s.plan
 		}
 	}
@@ -231,15 +295,14 @@ func (m *merger) planLanes(from *Strip) error {
 		rest.used &^= free
 	}
 	m.addPlan(&rest)
-	return nil
 }
 
-func (m *merger) place(in int, lanes lane.Mask, series *[lane.Count]int) {
+func (m *merger) place(in int32, lanes lane.Mask, series *[lane.Count]int32) {
 	m.plans[in].used |= lanes
 	for l := range lanes.All() {
 		m.plans[in].series[l] = series[l]
 		m.series[series[l]].plan = in
-		m.series[series[l]].lane = l
+		m.series[series[l]].lane = uint8(l)
 	}
 }
 
@@ -247,25 +310,25 @@ func (m *merger) place(in int, lanes lane.Mask, series *[lane.Count]int) {
 func (m *merger) addPlan(p *plan) {
 	if p.used.Len() >= 2 {
 		m.plans = append(m.plans, plan{})
-		m.place(len(m.plans)-1, p.used, &p.series)
+		m.place(int32(len(m.plans)-1), p.used, &p.series)
 	}
 }
 
 // planRecords makes strips of the remaining series that have the same timelines, such as those in the files of release 0.3.0.
 func (m *merger) planRecords() {
-	var rest []int
-	for i, s := range m.series {
-		if s.plan == noPlan && s.floats {
-			rest = append(rest, i)
+	var rest []int32
+	for i := range m.series {
+		if s := &m.series[i]; s.plan == noPlan && s.floats {
+			rest = append(rest, int32(i))
 		}
 	}
-	compare := func(a, b int) int {
+	compare := func(a, b int32) int {
 		return slices.CompareFunc(m.partsOf(a), m.partsOf(b), func(x, y part) int {
 			if x.input != y.input {
-				return x.input - y.input
+				return int(x.input) - int(y.input)
 			}
 			data := m.inputs[x.input].data
-			return block.TimelineOf(data, x.at) - block.TimelineOf(data, y.at)
+			return block.TimelineOf(data, int(x.at)) - block.TimelineOf(data, int(y.at))
 		})
 	}
 	slices.SortStableFunc(rest, compare)
@@ -287,7 +350,7 @@ func (m *merger) writeStrip(p *plan) error {
 	j.reset(m.floor)
 	for l := range p.used.All() {
 		for _, from := range m.partsOf(p.series[l]) {
-			if err := j.add(m.inputs[from.input], from.at, m.series[p.series[l]].key, l); err != nil {
+			if err := j.add(m.inputs[from.input], from, m.series[p.series[l]].key, l); err != nil {
 				return err
 			}
 		}
@@ -299,7 +362,7 @@ func (m *merger) writeStrip(p *plan) error {
 	return err
 }
 
-func (m *merger) writeRecord(i int) error {
+func (m *merger) writeRecord(i int32) error {
 	k, parts := m.series[i].key, m.partsOf(i)
 	if slices.ContainsFunc(parts, func(p part) bool { return p.inStrip }) {
 		return m.w.AddFrom(k, m.floor, math.MaxInt64, func(mint, maxt int64, dst *block.Samples) (err error) {
@@ -311,7 +374,7 @@ func (m *merger) writeRecord(i int) error {
 	}
 	records := m.records[:len(parts)]
 	for i, p := range parts {
-		if err := records[i].Open(m.inputs[p.input].data, p.at, k.seed()); err != nil {
+		if err := records[i].Open(m.inputs[p.input].data, int(p.at), k.seed()); err != nil {
 			return err
 		}
 	}

@@ -87,23 +87,31 @@ func (r *Rows) removeAt(l int, times []int64) {
 }
 
 // load replaces the rows with some lanes of tile k of a strip, which it opens in t.
-func (r *Rows) load(s *Strip, k int, t *tile.Tile, lanes lane.Mask) (err error) {
+func (r *Rows) load(s *Strip, k int, t *tile.Tile, lanes lane.Mask) error {
+	r.resize(0)
+	return r.appendTile(s, k, t, lanes)
+}
+
+// appendTile is load for a tile that follows the rows.
+func (r *Rows) appendTile(s *Strip, k int, t *tile.Tile, lanes lane.Mask) (err error) {
 	if err := s.Open(k, t, lanes); err != nil {
 		return err
 	}
-	if r.T, err = s.timeline.AppendTimesOf(r.T[:0], k); err != nil {
+	first := len(r.T)
+	if r.T, err = s.timeline.AppendTimesOf(r.T, k); err != nil {
 		return err
 	}
-	r.resize(t.Rows)
-	for j := range r.Absent {
-		r.Absent[j] = ^(t.Used & lanes)
+	r.resize(first + t.Rows)
+	absent := r.Absent[first:]
+	for j := range absent {
+		absent[j] = ^(t.Used & lanes)
 	}
 	for _, h := range t.Holes {
 		for j := h.From; j < h.To; j++ {
-			r.Absent[j] |= h.Absent
+			absent[j] |= h.Absent
 		}
 	}
-	return t.Read(r.V, 0, lanes)
+	return t.Read(r.V[first:], 0, lanes)
 }
 
 // laneMap says which lanes of some rows go to which lanes of others.

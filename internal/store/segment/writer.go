@@ -28,7 +28,8 @@ type Writer struct {
 	record         block.Writer
 	strip          stripWriter
 	source         []entry // of the source in hand, in any order
-	records, pages []byte  // table entries
+	sorter         sourceSorter
+	records, pages []byte // table entries
 	span, retired  Range
 	samples        int64
 	dense, repacks bool
@@ -118,13 +119,17 @@ func (w *Writer) list(k Key, at int64) {
 }
 
 func (w *Writer) endSource() {
-	slices.SortFunc(w.source, func(a, b entry) int { return a.key.Compare(b.key) })
-	for _, e := range w.source {
-		ascends := len(w.records) == 0 || readKey(w.records[len(w.records)-entrySize:]).less(e.key)
-		if !ascends && w.err == nil {
+	last, isFirst := Key{}, len(w.records) == 0
+	if !isFirst {
+		last = readKey(w.records[len(w.records)-entrySize:])
+	}
+	for _, e := range w.sorter.sort(w.source) {
+		if !isFirst && !last.less(e.key) && w.err == nil {
 			w.err = errors.New("the series of a segment are out of order")
 		}
 		w.records = w.appendOffset(e.key.append(w.records), e.at)
+		last = e.key
+		isFirst = false
 	}
 	w.source = w.source[:0]
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -13,7 +14,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Packer packs tiles. It is about 50 kB of scratch, and the zero value is ready.
+// Packer packs tiles. It is about 80 kB of scratch, and the zero value is ready.
 type Packer struct {
 	// WithStats makes Tile.Stats work for packed lanes, at a few bytes each.
 	WithStats bool
@@ -21,7 +22,7 @@ type Packer struct {
 	Dense bool
 
 	floats  block.FloatPacker
-	values  [MaxRows]float64 // of the lane in hand
+	columns [lane.Count * MaxRows]float64
 	scaled  [MaxRows]int64
 	absent  [MaxRows]lane.Mask
 	stale   [MaxRows]lane.Mask
@@ -46,8 +47,10 @@ func (p *Packer) Append(dst []byte, rows []lane.Row, used lane.Mask, absent []la
 	p.lanes = p.lanes[:0]
 	p.stats = p.stats[:0]
 	p.body = p.body[:0]
-	for l := range used.All() {
-		p.addLane(rows, l)
+	lane.Transpose(p.columns[:], rows, used)
+	for rest := used; rest != 0; rest &= rest - 1 {
+		l := rest.First()
+		p.addLane(p.columns[l*n:][:n], l)
 	}
 	if p.packed != 0 {
 		p.appendGroups(n)
@@ -101,26 +104,22 @@ func (p *Packer) appendHoles(dst []byte, n int) []byte {
 	return append(binary.AppendUvarint(dst, uint64(count)), holes...)
 }
 
-func (p *Packer) addLane(rows []lane.Row, l int) {
-	vs := p.values[:len(rows)]
-	first, differ, hasStale := math.Float64bits(rows[0][l]), uint64(0), false
-	for j := range vs {
-		v := rows[j][l%lane.Count]
-		vs[j] = v
-		differ |= math.Float64bits(v) ^ first
-		if math.Float64bits(v) == value.StaleNaN {
-			hasStale = true
-		}
+// addLane may change the values.
+func (p *Packer) addLane(vs []float64, l int) {
+	if p.holed.Has(l) || value.IsStaleNaN(vs[len(vs)-1]) {
+		p.fillHoles(vs, l)
 	}
-	if hasStale || p.holed.Has(l) {
-		differ = p.fillHoles(vs, l)
-	}
-	if differ == 0 {
+	if isConstant(vs) {
 		p.addConstant(vs[:1])
 		return
 	}
 	p.floats.Scan(vs)
-	if !p.addPacked(l) {
+	if !p.holed.Has(l) && !p.floats.IsFinite() && slices.ContainsFunc(vs, value.IsStaleNaN) {
+		p.holed |= lane.Only(l)
+		p.addLane(vs, l)
+		return
+	}
+	if !p.addPacked(vs, l) {
 		start := len(p.body)
 		var form block.Form
 		p.body, form = p.floats.AppendBody(p.body)
@@ -128,9 +127,15 @@ func (p *Packer) addLane(rows []lane.Row, l int) {
 	}
 }
 
-// fillHoles notes a lane's stale markers, and gives each hole the value before it, or else the first value. It returns the bits in
-// which the values then differ.
-func (p *Packer) fillHoles(vs []float64, l int) (differ uint64) {
+// isConstant compares bits, so that 0 differs from -0.
+func isConstant(vs []float64) bool {
+	const size = 8
+	text := unsafe.String((*byte)(unsafe.Pointer(&vs[0])), size*len(vs))
+	return text[size:] == text[:len(text)-size]
+}
+
+// fillHoles notes a lane's stale markers, and gives each hole the value before it, or else the first value.
+func (p *Packer) fillHoles(vs []float64, l int) {
 	first := staleMarker()
 	for j := len(vs) - 1; j >= 0; j-- {
 		switch {
@@ -148,9 +153,7 @@ func (p *Packer) fillHoles(vs []float64, l int) (differ uint64) {
 			vs[j] = before
 		}
 		before = vs[j]
-		differ |= math.Float64bits(before) ^ math.Float64bits(first)
 	}
-	return differ
 }
 
 // head returns a lane's first byte, for the values of the last Scan.
@@ -165,6 +168,11 @@ func (p *Packer) head(form, places byte) byte {
 func exact(x int64) bool { return uint64(x+1<<52) < 1<<53 }
 
 func (p *Packer) addConstant(one []float64) {
+	if x := int64(one[0]); uint64(x) < 1<<53 && math.Float64bits(float64(x)) == math.Float64bits(one[0]) { // most are
+		size := block.SignedLen(x)
+		p.lanes = block.AppendSigned(append(p.lanes, formConstant|risesFlag, byte(size)), x, size)
+		return
+	}
 	p.floats.Scan(one)
 	if xs, places := p.floats.Decimals(); xs != nil {
 		size := block.SignedLen(xs[0])
@@ -186,7 +194,7 @@ func (p *Packer) addColumn(form block.Form, size int, vs []float64) {
 }
 
 // addPacked adds the lane of the last Scan if its values are decimals that stay near their lines. It may make a column of them.
-func (p *Packer) addPacked(l int) bool {
+func (p *Packer) addPacked(vs []float64, l int) bool {
 	xs, places := p.floats.Decimals()
 	if xs == nil {
 		return false
@@ -203,7 +211,7 @@ func (p *Packer) addPacked(l int) bool {
 	start := len(p.body)
 	if body, form, smaller := p.floats.AppendIfSmaller(p.body, size); smaller {
 		p.body = body
-		p.addColumn(form, len(body)-start, p.values[:len(xs)])
+		p.addColumn(form, len(body)-start, vs)
 		return true
 	}
 
