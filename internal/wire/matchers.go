@@ -1,11 +1,9 @@
 package wire
 
 import (
-	"runtime"
-	"sync"
-	"weak"
-
 	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/pattern"
 )
 
 // MatcherText is a matcher that has not been compiled.
@@ -35,7 +33,7 @@ func (r *Reader) MatcherTexts() (texts []MatcherText) {
 // Compile returns the matchers of some texts, or fails r.
 func (r *Reader) Compile(texts []MatcherText) (ms []*labels.Matcher) {
 	for _, text := range texts {
-		m, err := newMatcher(text)
+		m, err := pattern.NewMatcher(text.Type, text.Name, text.Value)
 		if err != nil {
 			r.Failf("matcher: %v", err)
 			return nil
@@ -43,27 +41,4 @@ func (r *Reader) Compile(texts []MatcherText) (ms []*labels.Matcher) {
 		ms = append(ms, m)
 	}
 	return ms
-}
-
-// compiled maps a MatcherText to a weak pointer. Like package unique, it holds only what is in use elsewhere.
-var compiled sync.Map
-
-// newMatcher shares regular expressions, since each takes kilobytes and tens of microseconds, and a plan repeats a few
-// in thousands of leaves.
-func newMatcher(text MatcherText) (*labels.Matcher, error) {
-	if text.Type != labels.MatchRegexp && text.Type != labels.MatchNotRegexp {
-		return labels.NewMatcher(text.Type, text.Name, text.Value)
-	}
-	if known, ok := compiled.Load(text); ok {
-		if m := known.(weak.Pointer[labels.Matcher]).Value(); m != nil {
-			return m, nil
-		}
-	}
-	m, err := labels.NewMatcher(text.Type, text.Name, text.Value)
-	if err == nil {
-		ref := weak.Make(m)
-		compiled.Store(text, ref)
-		runtime.AddCleanup(m, func(text MatcherText) { compiled.CompareAndDelete(text, ref) }, text)
-	}
-	return m, err
 }

@@ -192,7 +192,7 @@ func Parse(p parser.Parser, text string) (parser.Expr, error) {
 	if err := patterns.AddMatchers(text); err != nil {
 		return nil, err
 	}
-	expr, err := p.ParseExpr(text)
+	expr, err := pattern.ParseExpr(p, text)
 	if err != nil {
 		return nil, fault.Invalid("%w", namingOurFlag(err))
 	}
