@@ -96,8 +96,8 @@ func extreme(group vector, highest bool) []float64 {
 	return out
 }
 
-// rank is topk and bottomk. Of equal values the earlier series wins at an instant. A range's series come in any order, so
-// there the lesser labels win.
+// rank is topk and bottomk. Of equal values the earlier series wins at an instant. A range's series come in any order, as do those
+// of a query that split.Query.RanksLast, so there the lesser labels win.
 func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 	k, ok := split.Constant(n.Param)
 	grouped := n.Without || len(n.Grouping) > 0
@@ -119,6 +119,9 @@ func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 	if k > maxRanked && !listsBeatHeaps(groups, min(int(k), len(vec))) {
 		return nil, false
 	}
+	if ev.q.RanksLast && ev.grid.Step == 0 {
+		return bestAtOnce(vec, int(k), n.Op == parser.TOPK), true
+	}
 	var out vector
 	best := make([][]placed, ev.grid.N)
 	for _, group := range groups {
@@ -131,6 +134,29 @@ func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 		out = appendBest(out, best, group)
 	}
 	return out, true
+}
+
+// bestAtOnce returns the k series of an instant that rank first, in order.
+func bestAtOnce(vec vector, k int, highest bool) (best vector) {
+	goesBefore := func(a, b series) bool {
+		if beats(b.v[0], a.v[0], highest) {
+			return false
+		}
+		return beats(a.v[0], b.v[0], highest) || labels.Compare(a.labels, b.labels) < 0
+	}
+	for _, s := range vec {
+		if !has(s.v[0]) {
+			continue
+		}
+		at := len(best)
+		for at > 0 && goesBefore(s, best[at-1]) {
+			at--
+		}
+		if at < k {
+			best = slices.Insert(best[:min(len(best), k-1)], at, s)
+		}
+	}
+	return best
 }
 
 // listsBeatHeaps is for a k over maxRanked. At each step the engine makes room for k in every group, however small that is.

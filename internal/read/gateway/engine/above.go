@@ -160,7 +160,10 @@ func (r *run) shift(p *pass, part int) {
 	}
 }
 
-// sortsLast reports whether the leaves may come in any order. The result is then sorted, which often has far fewer series.
+// takesAnyOrder reports whether the leaves may come unsorted.
+func (r *run) takesAnyOrder() bool { return r.sortsLast() || r.q.RanksLast }
+
+// sortsLast reports whether the result is sorted in the place of the leaves, since it often has far fewer series.
 func (r *run) sortsLast() bool {
 	if r.req.Step > 0 {
 		return !r.q.TakesFirst
@@ -213,7 +216,7 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 			continue
 		}
 		_, use := r.q.Parts[i].Grids(p.Grid)
-		if r.sortsLast() {
+		if r.takesAnyOrder() {
 			sortSeries(m) // The engine breaks ties by order.
 		}
 		series[i] = make([]storage.Series, len(m))

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
@@ -58,6 +59,61 @@ func TestAggregatingUnderAJoinGivesPrometheusAnswer(t *testing.T) {
 	}
 }
 
+// The gateway gets only the labels of the info side that the join looks at, and so must learn otherwise what is wrong with it.
+func TestAJoinSeesWhatIsWrongInTheInfoLabelsThatItLeavesOut(t *testing.T) {
+	for name, tc := range map[string]struct {
+		more   string
+		pushed bool
+	}{
+		"nothing":                          {`info{pod="c",version="1",uid="3"} 1x20`, true},
+		"a pod that is made again":         {`info{pod="b",version="2",uid="9"} _x12 1x8`, true},
+		"a pod twice":                      {`info{pod="a",version="1",uid="9"} 1x20`, false},
+		"a pod twice that matches nothing": {"info{pod=\"c\",uid=\"8\"} 1x20\ninfo{pod=\"c\",uid=\"9\"} 1x20", false},
+		"values that add up to one":        {"info{pod=\"c\",uid=\"8\"} 0.5x20\ninfo{pod=\"c\",uid=\"9\"} 0.5x20", false},
+		"a zero":                           {`info{pod="b",version="2",uid="9"} _x12 0x8`, false},
+		"no number":                        {`info{pod="b",version="2",uid="9"} _x12 NaN NaN NaN NaN NaN NaN NaN NaN NaN`, false},
+		"a histogram":                      {`info{pod="b",version="2",uid="9"} _x12 {{count:1 sum:1 buckets:[1]}}x8`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, small)
+			w.now.Store(noon)
+			const usual = `m{pod="a",code="200"} 0+1x20
+				m{pod="b",code="200"} 0+7x20
+				info{pod="a",version="1",uid="1"} 1x20
+				info{pod="b",version="2",uid="2"} 1x9 stale
+`
+			for line := range strings.Lines(usual + tc.more) {
+				w.load(noon-5*minute, strings.TrimSpace(line))
+			}
+			for _, req := range []engine.Request{{Start: noon, End: noon}, {Start: noon - 4*minute, End: noon, Step: 15 * second}} {
+				req.Query = `sum by (version) (m * on (pod) group_left (version) info)`
+				if res := w.gateway(engine.Config{}).check(req); res != nil {
+					require.Equal(t, tc.pushed, strings.HasPrefix(res.Trace.Leaves[1].Expr, "sum by (pod, version)"))
+				}
+			}
+		})
+	}
+}
+
+func TestTiesOfATopkOverUnsortedLeavesGoByLabels(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	for i := range 40 {
+		w.load(noon-5*minute, fmt.Sprintf(`m{pod="p%02d"} %dx20`, i, i%4))
+		w.load(noon-5*minute, fmt.Sprintf(`n{pod="p%02d"} 1x20`, i))
+	}
+	g := w.gateway(engine.Config{})
+	for query, want := range map[string]string{"topk(3, m + n)": "p03 p07 p11", "(bottomk(12, m + n))": "p00 p04 p08 p12 p16 p20 p24 p28 p32 p36 p01 p05"} {
+		res, err := g.Query(t.Context(), engine.Request{Query: query, Start: noon, End: noon})
+		require.NoError(t, err)
+		var pods []string
+		for _, s := range res.Value.(promql.Vector) {
+			pods = append(pods, s.Metric.Get("pod"))
+		}
+		require.Equal(t, want, strings.Join(pods, " "))
+	}
+}
+
 // churnWorld has pods that come, go, change version, pause or lack info, and one with no pod label at all.
 func churnWorld(t *testing.T) *world {
 	w := newWorld(t, small)
@@ -79,20 +135,21 @@ func churnWorld(t *testing.T) *world {
 func TestShardsJoinAsPrometheusDoes(t *testing.T) {
 	const info = ` * on (ns, pod) group_left (version) info`
 	for query, onShards := range map[string]bool{
-		`sum by (version, code) (rate(m[1m])` + info + `)`:                                     true,
-		`count by (ns) (m` + info + ` offset 30s)`:                                             true,
-		`group(m offset 1m` + info + `)`:                                                       true,
-		`max by (c) (label_replace(m` + info + `, "c", "$1", "version", "(.*)"))`:              true,
-		`sum(m{code="500"}` + info + `) / sum(m` + info + `)`:                                  true,
-		`max_over_time(min by (version) (m` + info + `)[2m:20s])`:                              true,
-		`sum by (code) (m * on (pod) group_left () max by (pod) (info))`:                       true,
-		`sum by (version) ((m` + info + `) and on (ns) m > 100)`:                               true,
-		`sum by (version) ((m` + info + `) and on (ns, pod) m > 100)`:                          false,
-		`sum by (ns, pod) (m` + info + `)`:                                                     false,
-		`sum(m` + info + `) + on () group_right () info`:                                       false,
-		`sum(m` + info + ` @ 1700006400)`:                                                      false,
-		`sum by (ns) (m` + info + `) / on () group_left () sum(m{code="200"}` + info + `)`:     false,
-		`sum by (version) (m * on (ns) group_left (version) info)` /* several pods a match */ : false,
+		`sum by (version, code) (rate(m[1m])` + info + `)`:                                               true,
+		`count by (ns) (m` + info + ` offset 30s)`:                                                       true,
+		`group(m offset 1m` + info + `)`:                                                                 true,
+		`max by (c) (label_replace(m` + info + `, "c", "$1", "version", "(.*)"))`:                        true,
+		`sum(m{code="500"}` + info + `) / sum(m` + info + `)`:                                            true,
+		`max_over_time(min by (version) (m` + info + `)[2m:20s])`:                                        true,
+		`sum by (code) (m * on (pod) group_left () max by (pod) (info))`:                                 true,
+		`sum by (version) ((m` + info + `) and on (ns) m > 100)`:                                         true,
+		`sum by (version) ((m` + info + `) and on (ns, pod) m > 100)`:                                    false,
+		`sum by (ns, pod) (m` + info + `)`:                                                               false,
+		`sum(m` + info + `) + on () group_right () info`:                                                 true,
+		`sum(m * on (pod) group_left () max by (pod) (info)) + on () group_right () max by (pod) (info)`: false,
+		`sum(m` + info + ` @ 1700006400)`:                                                                false,
+		`sum by (ns) (m` + info + `) / on () group_left () sum(m{code="200"}` + info + `)`:               false,
+		`sum by (version) (m * on (ns) group_left (version) info)` /* several pods a match */ :           false,
 	} {
 		w := churnWorld(t)
 		g := w.gateway(engine.Config{})

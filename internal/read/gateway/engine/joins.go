@@ -99,7 +99,7 @@ func (r *run) readSome(ctx context.Context, p *pass, parts []int, old *cache.Ent
 }
 
 func (r *run) gather(ctx context.Context, reads []gather.Read) ([]gather.Answer, uint64, error) {
-	q := gather.Query{Reads: reads, AnyOrder: r.sortsLast(), Charge: r.memory.charge, Capacity: int(r.memory.limit()), Share: r.mayShare(), Hints: !r.req.Exact && r.want.N <= r.width(), OnWide: r.onWide, Class: r.ticket.Class, Fetched: &r.fetched, Waited: time.Since(r.arrived), KeepMap: true}
+	q := gather.Query{Reads: reads, AnyOrder: r.takesAnyOrder(), Charge: r.memory.charge, Capacity: int(r.memory.limit()), Share: r.mayShare(), Hints: !r.req.Exact && r.want.N <= r.width(), OnWide: r.onWide, Class: r.ticket.Class, Fetched: &r.fetched, Waited: time.Since(r.arrived), KeepMap: true}
 	r.ticket.Rest()
 	answers, version, err := r.e.gatherer.Leaves(ctx, r.m, r.p, q)
 	if errors.Is(err, partial.ErrSameLabelset) && r.q.Assumes() {

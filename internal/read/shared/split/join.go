@@ -101,13 +101,36 @@ func (s *splitter) pushUnderJoin(n *parser.BinaryExpr, p pushed, in *scope) bool
 		return false
 	}
 	one.Sketch = false
+	one, isProjected := projected(one, slices.Concat(m.MatchingLabels, m.Include))
 	vs := s.standIn(unparen(n.RHS), one, in)
 	n.RHS = vs
-	s.q.assumptions = append(s.q.assumptions, assumption{part: s.q.standIns[vs], allOnes: true})
+	s.q.assumptions = append(s.q.assumptions, assumption{part: s.q.standIns[vs], allOnes: true, silent: isProjected})
 	if many, direct := s.q.PartOf(unparen(n.LHS)); direct && len(spent) > 0 {
 		s.joins = append(s.joins, Join{Info: s.q.standIns[vs], Parts: []int{many}, On: m.MatchingLabels, Spent: spent, Include: m.Include})
 	}
 	return true
+}
+
+// countOfOnes is 1 for a 1, and 2 for any other float. A histogram raises a note.
+const countOfOnes = "(" + leaf.Placeholder + " != bool 1) + 1"
+
+// projected returns the leaf to read for the info side of a join, which looks at only a few labels. A series of kube_pod_info has
+// hundreds of bytes of others. So a bare selector becomes
+//
+//	sum by (k, l) ((info != bool 1) + 1)
+//
+// That is all ones only if info is, and has no two series that agree in those labels.
+func projected(info chain, names []string) (_ chain, ok bool) {
+	out := info
+	out.Series = countOfOnes
+	out.DropName = true
+	out.Op = leaf.Sum
+	out.Grouping = names
+	isBare := info.Op == leaf.None && info.Series == leaf.Placeholder && !info.marked
+	if !isBare || out.mayCollide() || slices.ContainsFunc(names, schema.IsMetadataLabel) {
+		return info, false
+	}
+	return out, true
 }
 
 // relabelled returns the labels that a call of label_replace or label_join writes and reads.

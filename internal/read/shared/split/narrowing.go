@@ -82,5 +82,8 @@ func hasEachKeyOnce(p *Part, on []string) bool {
 	if l.Op.PerSeries() || l.Op == leaf.TopK || l.Op == leaf.BottomK || l.Without || p.Rests {
 		return false
 	}
+	if l.Series == countOfOnes { // Its groups stand for series, of which two can have one key.
+		return false
+	}
 	return !slices.ContainsFunc(l.Grouping, func(name string) bool { return !slices.Contains(on, name) })
 }

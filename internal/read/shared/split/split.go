@@ -64,6 +64,9 @@ type Query struct {
 	HasSubquery bool
 	// Ordered is set if the order of series matters at an instant: the query ranks, sorts or limits them, or puts some after others.
 	Ordered bool
+	// RanksLast is set if that is only for a topk or bottomk of all series, which stands above the leaves and ends the query. Its result is
+	// in the order of its values, so the leaves need no sorting as long as ties go by labels.
+	RanksLast bool
 	// TakesFirst is set if the order matters in a range too: limitk keeps the first series that it is given.
 	TakesFirst bool
 	// Contextual is set if the split holds only for the Start, End and Step that it was made for.
@@ -158,6 +161,7 @@ func (m Mode) SplitFor(tenants tenant.Scope, p parser.Parser, text string, t Tim
 	q.findUses()
 	q.findNarrowings()
 	q.findLimits()
+	q.RanksLast = ranksLast(q.Above) && !q.NeedsSamples
 	if q.NeedsSamples {
 		q.Parameters = parameters(p, text)
 		q.FromStart = q.FromStart || q.ForResets || q.Pinned // The engine turns an @ over raw samples into an offset from there.
@@ -282,6 +286,14 @@ func usesOrder(expr parser.Expr) (uses bool) {
 		return nil
 	})
 	return uses
+}
+
+func ranksLast(above parser.Expr) bool {
+	agg, ok := unparen(above).(*parser.AggregateExpr)
+	if !ok || (agg.Op != parser.TOPK && agg.Op != parser.BOTTOMK) {
+		return false
+	}
+	return !agg.Without && len(agg.Grouping) == 0 && !usesOrder(agg.Param) && !usesOrder(agg.Expr)
 }
 
 // findLimits looks for limitk. A leaf's series are sorted, so each piece of a range chooses alike among those. The order of
