@@ -20,6 +20,7 @@ type scratch struct {
 	batch   batch.Batch
 	result  batch.Result
 	stored  windows
+	among   Samples // see isVacant
 	scrape  head.Scrape
 	ahead   lookahead
 	defined definitions

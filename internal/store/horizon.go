@@ -138,26 +138,39 @@ func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before i
 		start int64 // 0 unless it may be set apart
 	}
 	var byWriter map[writer][]int64
-	note := func(ref batch.Ref, t int64, holds func(run int) bool) {
+	hasClaims := b.HasClaims()
+	// note returns the room for the times of n samples.
+	note := func(ref batch.Ref, n int, holds func(run int) bool) []int64 {
 		if byWriter == nil {
 			byWriter = map[writer][]int64{}
 		}
 		w := writer{ref: ref}
-		if b.HasClaims() {
+		if hasClaims {
 			if c := b.Runs[sort.Search(len(b.Runs), holds)].Claim; c != nil && c.Mended && c.MaySetApart() {
 				w.start = c.Start
 			}
 		}
-		byWriter[w] = append(byWriter[w], t)
+		times := append(byWriter[w], make([]int64, n)...)
+		byWriter[w] = times
+		return times[len(times)-n:]
 	}
-	for i := range b.Floats {
-		if f := &b.Floats[i]; f.T < before {
-			note(f.Ref, f.T, func(run int) bool { return b.Runs[run].Floats > i })
+	for i := 0; i < len(b.Floats); i++ {
+		if b.Floats[i].T >= before {
+			continue
 		}
+		n := 1
+		if !hasClaims {
+			n = runLength(b.Floats[i:], before-1)
+		}
+		times := note(b.Floats[i].Ref, n, func(run int) bool { return b.Runs[run].Floats > i })
+		for k := range times {
+			times[k] = b.Floats[i+k].T
+		}
+		i += n - 1
 	}
 	for i, h := range b.Histograms {
 		if h.T < before {
-			note(h.Ref, h.T, func(run int) bool { return b.Runs[run].Histograms > i })
+			note(h.Ref, 1, func(run int) bool { return b.Runs[run].Histograms > i })[0] = h.T
 		}
 	}
 	if byWriter == nil {

@@ -143,11 +143,19 @@ func (sh *Shard) writePlain(x *scratch, res *batch.Result) {
 		}
 		slices.SortFunc(res.Rejects[earlier:], func(a, b batch.Reject) int { return a.Index - b.Index })
 	}
-	i := 0
+	i, tried := 0, 0
 	x.ahead.reset(b.Floats)
 	for warmed := 0; i < len(b.Floats) && !x.stored.used(); i++ {
 		if i = sh.putScrapes(x, i, res); i == len(b.Floats) {
 			break
+		}
+		if i >= tried {
+			n, isStored := sh.putOldRun(x, b.Floats[i:], res)
+			tried = i + n
+			if isStored {
+				i = tried - 1
+				continue
+			}
 		}
 		if i >= warmed && len(sh.extras) > 0 {
 			warmed = min(i+warmRun, len(b.Floats))

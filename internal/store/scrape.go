@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math"
+
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/batch"
@@ -58,20 +60,8 @@ func beginsRun(floats []batch.Float) bool {
 // putRun is put for the leading floats that are of one series and in order. The first must be one that put would append. It
 // returns how many it has taken.
 func (sh *Shard) putRun(s *series, slot uint32, floats []batch.Float) (n int) {
-	var (
-		times  [warmRun]int64
-		values [warmRun]float64
-	)
-	for ; n < min(len(floats), warmRun); n++ {
-		f := &floats[n]
-		if f.Ref != floats[0].Ref || f.T <= s.newest || !sh.mayAppend(f.T) {
-			break
-		}
-		sh.noteAppend(s, slot, f.T, f.V, nil)
-		times[n] = f.T
-		values[n] = f.V
-	}
-	sh.unflushed += int64(sh.arena.AppendRun(&s.buffer, times[:n], values[:n]))
+	n = runLength(floats[:min(len(floats), warmRun)], math.MaxInt64-1)
+	sh.appendRun(s, slot, floats[:n])
 	return n
 }
 

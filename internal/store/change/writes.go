@@ -104,6 +104,18 @@ func (w *Writes) Note(metric, series uint32, t int64) (listed bool) {
 	return listed
 }
 
+// AlikeUntil follows Note. Later samples of that series in this entry need no Note if they are before the time that it returns, but for the last.
+func (w *Writes) AlikeUntil(t int64) int64 {
+	switch newest := w.newest ^ math.MinInt64; {
+	case t >= newest || uint64(newest-t) <= timely:
+		return math.MaxInt64
+	case uint64(newest-t) <= listedAfter:
+		return newest - timely
+	default:
+		return newest - listedAfter
+	}
+}
+
 // NoteRetired adds to the entry a change of a series that has no number.
 func (w *Writes) NoteRetired(metric uint32, t int64) {
 	m := w.lateMetric(metric)

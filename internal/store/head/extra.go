@@ -56,15 +56,7 @@ func (e *Extra) Insert(t int64, v float64, h *histogram.FloatHistogram) (size in
 			return size
 		}
 	}
-	// Runs of like length are joined, so that they stay few and each sample moves a few times only.
-	for n := len(e.late); n > 1 && len(e.late[n-2].T) < 2*len(e.late[n-1].T); n-- {
-		var joined block.Samples // which drops the scratch of merging
-		e.late[n-2].Take(&e.late[n-1])
-		joined.T = e.late[n-2].T
-		joined.V = e.late[n-2].V
-		joined.H = e.late[n-2].H
-		e.late[n-2], e.late = joined, slices.Delete(e.late, n-1, n)
-	}
+	e.joinRuns()
 	e.late = append(e.late, block.Samples{})
 	e.late[len(e.late)-1].Insert(0, t, v, h)
 	return size

@@ -64,13 +64,24 @@ func unclaimedSamples(b *batch.Batch) iter.Seq2[*batch.Ref, int64] {
 // writtenSpans returns the times of an entry's unclaimedSamples, by ref.
 func writtenSpans(b *batch.Batch) map[batch.Ref]segment.Range {
 	written := map[batch.Ref]segment.Range{}
+	current, span := batch.Ref(0), segment.NoTimes()
+	keep := func() {
+		if known, ok := written[current]; ok {
+			span = span.Hull(known)
+		}
+		if span.MinT <= span.MaxT {
+			written[current] = span
+		}
+	}
 	for ref, t := range unclaimedSamples(b) {
-		span, ok := written[*ref]
-		if !ok {
+		if *ref != current { // A load has many samples of a series in a row.
+			keep()
+			current = *ref
 			span = segment.NoTimes()
 		}
-		written[*ref] = span.Hull(segment.Range{MinT: t, MaxT: t})
+		span = span.Hull(segment.Instant(t))
 	}
+	keep()
 	return written
 }
 

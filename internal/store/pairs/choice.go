@@ -355,7 +355,7 @@ func (ch *Chooser) Note(c *Choice, slot uint32, t int64, v float64, appended boo
 		c.newest = t
 		c.gap = int32(ahead)
 		if c.kin.list != nil {
-			ch.noteKinSample(c, nil, t, v, appended, gap)
+			ch.noteKinSamples(c, nil, segment.Instant(t), v, appended, gap)
 		}
 		return true
 	}
@@ -365,7 +365,7 @@ func (ch *Chooser) Note(c *Choice, slot uint32, t int64, v float64, appended boo
 		own = &c.streams[rank]
 	}
 	if c.kin.list != nil {
-		ch.noteKinSample(c, own, t, v, appended, gap)
+		ch.noteKinSamples(c, own, segment.Instant(t), v, appended, gap)
 	}
 	covered := c.hiddenFrom <= t && ahead <= c.patience()
 	if isRoutine && covered && rank > c.rank(c.lead) && !own.isResult {

@@ -25,10 +25,10 @@ type kinReview struct {
 	late   bool
 }
 
-// noteKinSample follows each sample of a series with kin. own is its stream, unless it is known to be no dedup.Event.
-// The other arguments are those of Note.
-func (ch *Chooser) noteKinSample(c *Choice, own *stream, t int64, v float64, appended bool, gap int32) {
-	w := kinWrite{Range: segment.Instant(t), choice: c}
+// noteKinSamples follows each sample of a series with kin, or a run of like ones. own is their stream, unless they are known to be no
+// dedup.Event. The other arguments are those of Note.
+func (ch *Chooser) noteKinSamples(c *Choice, own *stream, in segment.Range, v float64, appended bool, gap int32) {
+	w := kinWrite{Range: in, choice: c}
 	mayBeEvent := false
 	if own != nil {
 		isMarker := value.IsStaleNaN(v)

@@ -52,11 +52,15 @@ func (s *Shard) Send(r Request) {
 		if r.History {
 			b.From(batch.Sender{Replica: batch.History})
 		}
-		for _, x := range r.Samples {
+		var ref batch.Ref
+		for i, x := range r.Samples {
+			if i == 0 || !r.History || !labels.Equal(x.Stream(), r.Samples[i-1].Stream()) { // A load defines each series once.
+				ref = b.Define(x.Stream())
+			}
 			if x.Native {
-				b.Histogram(b.Define(x.Stream()), x.T, nil, x.Histogram())
+				b.Histogram(ref, x.T, nil, x.Histogram())
 			} else {
-				b.Float(b.Define(x.Stream()), x.T, x.V)
+				b.Float(ref, x.T, x.V)
 			}
 		}
 	})
