@@ -126,6 +126,7 @@ type message struct {
 	symbols   []symbol
 	refs      []uint32
 	labelKeys *labelKeys
+	floats    []batch.Float
 	mode      Mode
 	violation error // see noteViolation
 }

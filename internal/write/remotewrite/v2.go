@@ -165,6 +165,11 @@ func (m *message) walkV2(req *route.Request, data []byte) (md description, err e
 			if !addSample(req, f.bytes()) {
 				f.fail()
 			}
+		case tag == v2SeriesFloats && req.IsHistory():
+			isEmpty = false
+			if !m.addSeriesFloats(req, f.bytes()) {
+				f.fail()
+			}
 		case tag == v2Histogram:
 			isEmpty = false
 			err = addHistogram(req, f.bytes())

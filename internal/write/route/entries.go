@@ -206,6 +206,9 @@ func (r *Request) addFloats(round *writeBatch, it item) {
 	if !claimed {
 		b.From(r.sender(nil))
 	}
+	if r.history && !claimed {
+		floats = floats[r.addLoadedFloats(round, floats):]
+	}
 	for i := range floats {
 		f := &floats[i]
 		if f.short != 0 {
