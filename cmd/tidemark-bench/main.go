@@ -21,6 +21,7 @@ type commands struct {
 	HalfPush halfPushCommand `cmd:"" help:"Start a cluster of many nodes, and kill its controller in the middle of a push."`
 	Epochs   epochsCommand   `cmd:"" help:"Time plan versions and a failover on a running Tidemark, and measure what its members cost."`
 	Merge    mergeCommand    `cmd:"" help:"Combine the reports of a run's parts."`
+	Blocks   blocksCommand   `cmd:"" help:"Write the past of the workload estate as Prometheus blocks, to time imports with."`
 }
 
 func main() {
