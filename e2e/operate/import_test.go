@@ -135,7 +135,9 @@ func TestImportLeavesNothingOutUnasked(t *testing.T) {
 	require.Len(t, c.Check(rig.Query{Expr: "m", Start: now - 3*hour, End: now, Step: hour / 2}).Matrix, 2)
 
 	coarse := thanosBlock(t, bucket, `{"downsample":{"resolution":300000}}`, rig.Series("m", now, now, 1, one))
-	require.Contains(t, c.Run("import", bucket, from(now-2*hour)).Err, coarse+" is downsampled")
+	loaded, stderr := load(c.Client, 0, "import", bucket, from(now-2*hour), "--label", "replica=")
+	require.EqualValues(t, 5+3, loaded.Stored)
+	require.Contains(t, stderr, coarse+" is downsampled")
 
 	data, options := t.TempDir(), tsdb.DefaultOptions()
 	options.OutOfOrderTimeWindow = hour

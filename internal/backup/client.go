@@ -42,6 +42,9 @@ type Job struct {
 	// Timeout is for how long one request is tried again. The very first goes by IsPassingDrop, so that a wrong URL fails at once.
 	Timeout time.Duration
 
+	// Restart makes an import send again what an earlier run has stored.
+	Restart bool
+
 	// Progress may be read while the job runs.
 	Progress Progress
 
@@ -51,6 +54,7 @@ type Job struct {
 	tenant string
 	// hasReached says that a gateway has answered, so URL is right.
 	hasReached bool
+	window     window
 	// pin holds the requests to the tenants that begin was told of.
 	pin string
 }

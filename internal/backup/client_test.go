@@ -54,7 +54,7 @@ func TestNotesAreWrittenUnderTheLoadsLease(t *testing.T) {
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
 	})
 	l := &loader{Job: j, span: AllTime, path: writePath, holder: "h"}
-	require.NoError(t, l.run(t.Context(), func(_ context.Context, _ int, sink frame.Sink) error {
+	require.NoError(t, l.run(t.Context(), lanes, func(_ context.Context, sink sink) error {
 		return sink.Add(&frame.Series{Labels: labels.FromStrings("__name__", "m"), T: []int64{1}, V: []float64{1}, Kind: frame.Guesses})
 	}))
 	require.EqualValues(t, lanes, writes.Load())

@@ -76,6 +76,9 @@ type comparison struct {
 	*loader
 	metrics []string // that the cluster has, sorted
 	depth   depth
+	// externalMetrics are those of metrics that it has with all the labels of external.
+	external        labels.Labels
+	externalMetrics []string
 
 	mu         sync.Mutex
 	streams    map[tenantStream]bool // of the source
@@ -99,13 +102,17 @@ func (l *loader) compare(ctx context.Context, from source, d depth) (_ *comparis
 	if err != nil || len(c.metrics) == 0 {
 		return c, err
 	}
-	return c, from(func(fill filler) error {
+	return c, from(func(p part) error {
 		clear(c.compared) // Another part has other times.
+		if err := c.narrowTo(ctx, p); err != nil || len(c.metrics) == 0 {
+			return err
+		}
+		fill := p.begin(d == someSeries)
 		group, ctx := errgroup.WithContext(ctx)
-		for lane := range lanes {
+		for range lanes {
 			group.Go(func() error {
 				p := &prober{comparison: c, ctx: ctx, seen: map[tenantStream]bool{}, probes: map[uint64]*probe{}, sampled: map[tenant.ID]int{}}
-				if err := fill(ctx, lane, p); err != nil {
+				if err := fill(ctx, p); err != nil {
 					return err
 				}
 				return p.flush()
@@ -113,6 +120,37 @@ func (l *loader) compare(ctx context.Context, from source, d depth) (_ *comparis
 		}
 		return group.Wait()
 	})
+}
+
+// narrowTo finds the metrics that the cluster has near a part's times. Most history is older than all that the cluster has of its
+// Prometheus, and is then not read for a comparison.
+func (c *comparison) narrowTo(ctx context.Context, p part) (err error) {
+	if p.span == AllTime {
+		return nil
+	}
+	form := url.Values{"start": {seconds(p.span.From - probeMargin)}, "end": {seconds(p.span.To + probeMargin)}, "dedup": {"false"}}
+	c.metrics, err = c.metricNamesOf(ctx, form)
+	c.external = labels.EmptyLabels()
+	if err != nil || len(c.metrics) == 0 || p.external.IsEmpty() {
+		return err
+	}
+	form.Set("match[]", p.external.String())
+	if own, err := c.metricNamesOf(ctx, form); err == nil { // It may be beyond the cluster's limits, and only saves time.
+		c.external = p.external
+		c.externalMetrics = own
+	}
+	return nil
+}
+
+// mayHave reports whether the cluster may have a series near the times of the present part.
+func (c *comparison) mayHave(lset labels.Labels) bool {
+	metric := lset.Get(model.MetricNameLabel)
+	_, isStored := slices.BinarySearch(c.metrics, metric)
+	if !isStored || c.external.IsEmpty() || len(having([]labels.Labels{lset}, c.external)) == 0 {
+		return isStored
+	}
+	_, isStored = slices.BinarySearch(c.externalMetrics, metric)
+	return isStored
 }
 
 // probe is the times that a source has of one series in one stream, less those of stale markers.
@@ -141,6 +179,13 @@ type prober struct {
 }
 
 func (*prober) Describe(frame.Metadata) error { return nil }
+
+func (*prober) settle() (Loaded, error) { return Loaded{}, nil }
+
+func (p *prober) wants(lset labels.Labels) bool {
+	stream, isUnnamed := streamOf(lset, p.cluster.ReplicaLabels)
+	return isUnnamed && p.probeFor(lset, stream) != nil
+}
 
 func (p *prober) Add(s *frame.Series) error {
 	stream, isUnnamed := streamOf(s.Labels, p.cluster.ReplicaLabels)
@@ -171,15 +216,14 @@ func (p *prober) Add(s *frame.Series) error {
 
 // probeFor returns nil if a series is not to be compared.
 func (p *prober) probeFor(lset labels.Labels, stream tenantStream) *probe {
-	metric := lset.Get(model.MetricNameLabel)
-	if _, isStored := slices.BinarySearch(p.metrics, metric); !isStored {
+	if !p.mayHave(lset) {
 		return nil
 	}
 	hash := lset.Hash()
 	if known := p.probes[hash]; known != nil {
 		return known
 	}
-	if _, name := tenant.Split(metric); p.depth == someSeries && name != targetMetric {
+	if _, name := tenant.Split(lset.Get(model.MetricNameLabel)); p.depth == someSeries && name != targetMetric {
 		if p.sampled[stream.tenant] == sampledProbes {
 			return nil
 		}

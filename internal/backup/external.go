@@ -8,11 +8,9 @@ import (
 	"net/url"
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/tsdb"
-	"github.com/prometheus/prometheus/tsdb/chunks"
 
+	"harborline.example/tidemark/internal/backup/tsblock"
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
 )
@@ -48,8 +46,10 @@ func (l *loader) newLabelCheck(ctx context.Context, given map[string]string) (*l
 }
 
 // metricNames returns the cluster's metrics, sorted.
-func (j *Job) metricNames(ctx context.Context) (metrics []string, _ error) {
-	err := j.look(ctx, "/api/v1/label/__name__/values", &metrics)
+func (j *Job) metricNames(ctx context.Context) ([]string, error) { return j.metricNamesOf(ctx, nil) }
+
+func (j *Job) metricNamesOf(ctx context.Context, form url.Values) (metrics []string, _ error) {
+	err := j.look(ctx, "/api/v1/label/__name__/values?"+form.Encode(), &metrics)
 	slices.Sort(metrics)
 	return metrics, err
 }
@@ -78,15 +78,18 @@ func (c *labelCheck) check(ctx context.Context, blocks []Block) (keepsReplica bo
 
 // sight looks for b's series of each metric in the cluster, until it finds some.
 func (c *labelCheck) sight(ctx context.Context, b Block, metrics []string) (seen sighting, _ error) {
-	block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
-	if err != nil {
-		return seen, fmt.Errorf("block %s: %w", b.Dir, err)
+	if len(metrics) == 0 {
+		return seen, nil
 	}
-	defer block.Close()
+	block, release, err := b.open(ctx)
+	if err != nil {
+		return seen, err
+	}
+	defer release()
 	for i := 0; i < len(metrics) && !seen.any(); i++ {
 		probes, err := probesOf(ctx, block, metrics[i], b.external(c.given))
 		if err != nil {
-			return seen, fmt.Errorf("block %s: %w", b.Dir, err)
+			return seen, err
 		}
 		probes = slices.DeleteFunc(probes, func(probe labels.Labels) bool { return c.absent[probe.String()] })
 		for some := range slices.Chunk(probes, probesAtOnce) {
@@ -139,37 +142,17 @@ func (c *labelCheck) withoutReplica(sent labels.Labels) labels.Labels {
 
 // probesOf returns the labels with which a block's series of a metric would be stored: all its targets, or of another
 // metric the series that lived longest.
-func probesOf(ctx context.Context, block *tsdb.Block, metric string, extra labels.Labels) (probes []labels.Labels, _ error) {
-	index, err := block.Index()
-	if err != nil {
-		return nil, err
-	}
-	defer index.Close()
-	series, err := index.Postings(ctx, model.MetricNameLabel, metric)
-	if err != nil {
-		return nil, err
-	}
-	var (
-		own    labels.ScratchBuilder
-		metas  []chunks.Meta
-		latest int64
-	)
-	for series.Next() {
-		if err := index.Series(series.At(), &own, &metas); err != nil {
-			return nil, err
-		}
-		if len(metas) == 0 {
-			continue
-		}
-		end := metas[len(metas)-1].MaxTime
+func probesOf(ctx context.Context, block *tsblock.Block, metric string, extra labels.Labels) (probes []labels.Labels, err error) {
+	var latest int64
+	err = block.EachOfMetric(ctx, metric, func(own labels.Labels, end int64) {
 		if metric == targetMetric {
-			probes = append(probes, withExternal(own.Labels(), extra))
+			probes = append(probes, withExternal(own, extra))
 		} else if len(probes) == 0 || end > latest {
-			probes = []labels.Labels{withExternal(own.Labels(), extra)}
+			probes = []labels.Labels{withExternal(own, extra)}
 			latest = end
 		}
-	}
-	return probes, series.Err()
+	})
+	return probes, err
 }
 
 // probesAtOnce keeps a look-up's address short, and its answer small however many targets the cluster has had.

@@ -33,6 +33,7 @@ func (s Span) within(times []int64) (from, to int) {
 type excess struct {
 	span            Span
 	samples, oldest int64
+	isLeast         bool // There may be more, since the count was cut short.
 }
 
 // tooOld returns the part of the wanted span that retention does not keep. It may be empty.
@@ -69,9 +70,13 @@ func (l *loader) refuse(e excess) error {
 	// Both suggestions must still work when the operator has typed them, though retention has moved on.
 	enough := l.cluster.Time.Sub(time.UnixMilli(e.oldest)).Truncate(day) + 2*day
 	from := floor.Add(min(l.cluster.Time.Sub(floor)/10, 15*time.Minute)).Truncate(time.Second)
+	count := humanize.Comma(e.samples)
+	if e.isLeast {
+		count = "at least " + count
+	}
 	return fault.Invalid("nothing was written: %s of %s samples are from before %s, where the cluster's retention ends, and the oldest is from %s. "+
 		"To keep them, load them into a new cluster with --retention %s or more. To leave them out, add --from %s",
-		humanize.Comma(e.samples), humanize.Comma(l.Progress.Total.Load()), floor.Format(time.RFC3339),
+		count, humanize.Comma(l.Progress.Total.Load()), floor.Format(time.RFC3339),
 		time.UnixMilli(e.oldest).UTC().Format(time.RFC3339), model.Duration(enough), from.Format(time.RFC3339))
 }
 

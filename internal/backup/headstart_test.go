@@ -61,9 +61,9 @@ func testStretchedBlock(t *testing.T, isCleaned bool) {
 	q, err := db.Querier(0, math.MaxInt64)
 	require.NoError(t, err)
 	addTimes(shown, q)
-	blocks, _, err := findBlocks(t.Context(), t.TempDir(), []string{db.Dir()})
+	found, err := new(Job).findBlocks(t.Context(), t.TempDir(), []string{db.Dir()})
 	require.NoError(t, err)
-	for _, b := range blocks {
+	for _, b := range found.blocks {
 		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
 		require.NoError(t, err)
 		q, err := tsdb.NewBlockQuerier(block, 0, math.MaxInt64)

@@ -12,8 +12,10 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"golang.org/x/sync/errgroup"
@@ -21,12 +23,15 @@ import (
 
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/native"
+	"harborline.example/tidemark/internal/write/remotewrite"
 	"harborline.example/tidemark/internal/write/route"
 )
 
 const (
-	// lanes is how many writes are in flight. A series stays in one lane, so its samples arrive in order.
+	// lanes is how many parts of a backup are read at once. A series stays in one lane, so its samples arrive in order.
 	lanes = 8
 	// A write is sent at this weight, which is about the memory that it takes in a gateway. The smallest takes twice that.
 	requestWeight = 8 << 20
@@ -46,6 +51,9 @@ type Loaded struct {
 	Skipped int64 `json:"skipped"` // outside the Span
 	Expired int64 `json:"expired"` // left out, since Floor passed them during the load
 	Floor   int64 `json:"floor"`
+	// Resumed are those of Stored that an earlier run of an import has stored, and this one has not sent again.
+	Resumed int64     `json:"resumed,omitempty"`
+	LeftOut []LeftOut `json:"left_out,omitempty"`
 	// OtherTenants were left out, since the restore is not for their tenants. Note says where the default tenant's went.
 	OtherTenants int64  `json:"other_tenants,omitempty"`
 	Note         string `json:"note,omitempty"`
@@ -75,6 +83,8 @@ func (l *Loaded) samples() int64 { return l.Stored + l.Skipped + l.Expired + l.R
 
 func (l *Loaded) add(more Loaded) {
 	l.Stored += more.Stored
+	l.Resumed += more.Resumed
+	l.LeftOut = append(l.LeftOut, more.LeftOut...)
 	l.Skipped += more.Skipped
 	l.Expired += more.Expired
 	l.Floor = max(l.Floor, more.Floor)
@@ -97,7 +107,8 @@ type loader struct {
 	cluster export.Description // when the load began
 	// isOwnBackup says that it restores a backup of this very cluster.
 	isOwnBackup bool
-	isUncounted bool // in Progress
+	isUncounted bool    // in Progress
+	ledger      *ledger // of the source that an import is at
 	// hasAbandonedWrite says that a write under the lease has not been answered, and may yet be stored.
 	hasAbandonedWrite atomic.Bool
 
@@ -105,13 +116,20 @@ type loader struct {
 	result Loaded
 }
 
+// store writes a part through the sinks that wrap makes of the lanes.
+func (l *loader) store(ctx context.Context, p part, wrap func(sink) sink) error {
+	l.note(Loaded{Stored: p.stored, Resumed: p.resumed, Floor: math.MinInt64})
+	fill := p.begin(false)
+	return l.run(ctx, p.lanes, func(ctx context.Context, to sink) error { return fill(ctx, wrap(to)) })
+}
+
 // run calls fill once for each lane, all at once, and returns when what they added is stored.
-func (l *loader) run(ctx context.Context, fill filler) error {
+func (l *loader) run(ctx context.Context, lanes int, fill filler) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for i := range lanes {
+	for range lanes {
 		group.Go(func() error {
 			w := &lane{loader: l, ctx: ctx, symbols: writev2.NewSymbolTable(), floor: l.note(Loaded{Floor: math.MinInt64})}
-			if err := fill(ctx, i, w); err != nil {
+			if err := fill(ctx, w); err != nil {
 				return err
 			}
 			if err := w.sendSamples(); err != nil {
@@ -143,6 +161,8 @@ type lane struct {
 	*loader
 	ctx   context.Context
 	floor int64
+	// outcome is that of the writes since the last settle.
+	outcome Loaded
 
 	symbols  writev2.SymbolsTable
 	encoded  []byte  // the series of the next request
@@ -171,6 +191,15 @@ func appendField(b []byte, field protowire.Number, value []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(b, field, protowire.BytesType), value)
 }
 
+func (*lane) wants(labels.Labels) bool { return true }
+
+func (w *lane) settle() (Loaded, error) {
+	err := w.sendSamples()
+	outcome := w.outcome
+	w.outcome = Loaded{}
+	return outcome, err
+}
+
 // Add implements frame.Sink.
 func (w *lane) Add(s *frame.Series) error {
 	if s.Kind.IsNote() {
@@ -187,7 +216,7 @@ func (w *lane) Add(s *frame.Series) error {
 		return nil
 	}
 	for from < end {
-		to := min(s.Run(from), end)
+		to := min(s.Run(from), end, from+batch.MaxSeriesFloats)
 		if err := w.encode(s, from, to); err != nil {
 			return err
 		}
@@ -209,7 +238,13 @@ func (w *lane) encode(s *frame.Series, from, to int) error {
 		w.scratch = binary.AppendUvarint(w.scratch, uint64(ref))
 	}
 	w.one = appendField(w.one[:0], seriesLabels, w.scratch)
-	for i := from; i < to; i++ {
+	next := from
+	if s.Histogram(from) == nil && w.cluster.Level >= level.Grown {
+		w.scratch = batch.AppendSeriesFloats(w.scratch[:0], s.T[from:to], s.V[from:to])
+		w.one = appendField(w.one, remotewrite.SeriesFloatsField, w.scratch)
+		next = to
+	}
+	for i := next; i < to; i++ {
 		if h := s.Histogram(i); h != nil {
 			// Older backups have empty spans, and thresholds that a gateway refuses. It reports an invalid one.
 			if normal, err := native.Normal(h); err == nil {
@@ -263,7 +298,14 @@ func (w *lane) send(marks []mark) error {
 	divide := func(err error) bool {
 		return len(marks) > 2 && (errors.Is(err, route.ErrSeriesLimit) || errors.Is(err, route.ErrSlowLoad))
 	}
-	r, err := w.callUnless(w.ctx, divide, w.path+"&holder="+w.holder, writeV2, s2.EncodeSnappy(nil, w.one))
+	body := s2.EncodeSnappy(nil, w.one)
+	if err := w.window.enter(w.ctx); err != nil {
+		return err
+	}
+	sent := time.Now()
+	r, err := w.callUnless(w.ctx, divide, w.path+"&holder="+w.holder, writeV2, body)
+	isFull := len(marks) > len(w.marks) && w.weight >= requestWeight/2
+	w.window.leave(sent, isFull && err == nil && r.err() == nil)
 	if divide(err) {
 		if err := w.send(marks[:len(marks)/2+1]); err != nil {
 			return err
@@ -276,6 +318,7 @@ func (w *lane) send(marks []mark) error {
 	outcome, err := w.account(r, w.times[from.times:to.times])
 	if err == nil {
 		w.floor = w.note(outcome)
+		w.outcome.add(outcome)
 	}
 	return err
 }

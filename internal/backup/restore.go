@@ -48,16 +48,17 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 		return Loaded{}, err
 	}
 	var r *reading
-	err = l.load(ctx, func(read func(filler) error) error {
+	begin := func(bool) filler {
 		r = newReading(dir, m, &o)
 		r.withNotes = true
-		return read(func(ctx context.Context, lane int, sink frame.Sink) error {
+		return func(ctx context.Context, to sink) error {
 			if !m.Listed {
-				sink = unpadder{sink}
+				return r.fill(ctx, unpadder{to})
 			}
-			return r.fill(ctx, lane, sink)
-		})
-	})
+			return r.fill(ctx, to)
+		}
+	}
+	err = l.load(ctx, func(read func(part) error) error { return read(part{span: AllTime, lanes: lanes, begin: begin}) })
 	if err != nil {
 		return l.result, fmt.Errorf("the restore is unfinished, and safe to run again: %w", err)
 	}
@@ -83,7 +84,7 @@ func (l *loader) restoreEach(ctx context.Context, dir string, o owners) (all Loa
 // Read checks the backup in dir and hands all that it holds to sink. It needs no cluster.
 func Read(ctx context.Context, dir string, m *Manifest, sink frame.Sink) error {
 	r := newReading(dir, m, nil)
-	if err := r.fill(ctx, 0, sink); err != nil {
+	if err := r.fill(ctx, sink); err != nil {
 		return err
 	}
 	_, err := readRules(dir, m)
@@ -105,7 +106,7 @@ func newReading(dir string, m *Manifest, o *owners) *reading {
 }
 
 // fill reads parts into sink until none is left. A whole part is checked before any of it is used.
-func (r *reading) fill(ctx context.Context, _ int, sink frame.Sink) error {
+func (r *reading) fill(ctx context.Context, sink frame.Sink) error {
 	if r.owners != nil {
 		sink = renamer{sink, r.owners}
 	}
@@ -139,7 +140,7 @@ func (r *reading) count(ctx context.Context, span Span) (all excess, err error) 
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range found {
 		found[i].span = span
-		group.Go(func() error { return r.fill(ctx, i, &found[i]) })
+		group.Go(func() error { return r.fill(ctx, &found[i]) })
 	}
 	err = group.Wait()
 	for _, e := range found {

@@ -105,9 +105,9 @@ func (s *server) queried() map[string]float64 {
 
 func (s *server) imported() map[string]float64 {
 	got := map[string]float64{}
-	blocks, _, err := findBlocks(s.t.Context(), s.t.TempDir(), []string{s.Dir()})
+	found, err := new(Job).findBlocks(s.t.Context(), s.t.TempDir(), []string{s.Dir()})
 	require.NoError(s.t, err)
-	for _, b := range blocks {
+	for _, b := range found.blocks {
 		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
 		require.NoError(s.t, err)
 		q, err := tsdb.NewBlockQuerier(block, math.MinInt64, math.MaxInt64)

@@ -49,8 +49,8 @@ func samplesByTenant(ctx context.Context, dir string, m *Manifest) (_ map[tenant
 	}
 	r := newReading(dir, m, nil)
 	group, ctx := errgroup.WithContext(ctx)
-	for lane := range lanes {
-		group.Go(func() error { return r.fill(ctx, lane, counts) })
+	for range lanes {
+		group.Go(func() error { return r.fill(ctx, counts) })
 	}
 	err := group.Wait()
 	return counts.samples, damage == nil && r.damage() == nil, err

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -15,6 +14,10 @@ type thanosMeta struct {
 	Downsample struct {
 		Resolution int64 `json:"resolution"`
 	} `json:"downsample"`
+	Files []struct {
+		Name string `json:"rel_path"`
+		Size int64  `json:"size_bytes"` // 0 if it is not given
+	} `json:"files"`
 }
 
 // external returns the labels that b's series get if they lack them: its own, and then those of given. An empty one in
@@ -30,11 +33,11 @@ func (b Block) external(given map[string]string) labels.Labels {
 		all.Del(tenantLabel)
 	}
 	// These say how a block was written, and would split one series.
-	return all.Del("__compactor_shard_id__", "__ingester_id__", "__shard_id__", lateLabel).Labels()
+	return all.Del(shardLabel, "__ingester_id__", "__shard_id__", lateLabel).Labels()
 }
 
 // Labels of Cortex's and Mimir's blocks that their queries do not show.
-const tenantLabel, lateLabel = "__org_id__", "__out_of_order__"
+const tenantLabel, lateLabel, shardLabel = "__org_id__", "__out_of_order__", "__compactor_shard_id__"
 
 // oneTenant fails if the series of several tenants would be merged unasked.
 func oneTenant(blocks []Block, given map[string]string) error {
@@ -53,47 +56,12 @@ func oneTenant(blocks []Block, given map[string]string) error {
 	return nil
 }
 
-// withoutReplaced drops the blocks that a compactor has marked for deletion, if others hold all that they were made from.
-// Those may lack samples on purpose: a second replica's, or deleted ones.
-func withoutReplaced(blocks []Block) []Block {
-	kept := map[[16]byte]bool{}
-	for _, b := range blocks {
-		for _, id := range b.Compaction.Sources {
-			kept[id] = kept[id] || (!b.marked && b.Thanos.Downsample.Resolution == 0)
-		}
-	}
-	return slices.DeleteFunc(blocks, func(b Block) bool {
-		replaced := b.marked && len(b.Compaction.Sources) > 0
-		for _, id := range b.Compaction.Sources {
-			replaced = replaced && kept[id]
-		}
-		return replaced
-	})
-}
-
 // withExternal adds the labels of extra that own lacks.
 func withExternal(own, extra labels.Labels) labels.Labels {
+	if extra.IsEmpty() {
+		return own
+	}
 	all := labels.NewBuilder(extra)
 	own.Range(func(l labels.Label) { all.Set(l.Name, l.Value) })
 	return all.Labels()
-}
-
-// rawOnly drops downsampled blocks, which hold aggregates and no samples. It fails if one stands for a block that is gone.
-func rawOnly(blocks []Block) ([]Block, error) {
-	downsampled := func(b Block) bool { return b.Thanos.Downsample.Resolution > 0 }
-	raw := map[[16]byte]bool{}
-	for _, b := range blocks {
-		for _, id := range b.Compaction.Sources {
-			raw[id] = raw[id] || !downsampled(b)
-		}
-	}
-	for _, b := range blocks {
-		for _, id := range b.Compaction.Sources {
-			if !raw[id] {
-				return nil, fault.Invalid("nothing was written: block %s is downsampled, so it holds no samples, and no raw block here covers it. "+
-					"To go without that time, name only the raw blocks", b.Dir)
-			}
-		}
-	}
-	return slices.DeleteFunc(blocks, downsampled), nil
 }

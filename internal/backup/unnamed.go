@@ -70,12 +70,6 @@ func streamOf(lset labels.Labels, extra batch.ExtraReplicaLabels) (tenantStream,
 	return tenantStream{tenant.OfMetric(lset.Get(model.MetricNameLabel)), stream}, isUnnamed
 }
 
-// filler hands one lane's share of some samples to a sink.
-type filler func(ctx context.Context, lane int, sink frame.Sink) error
-
-// source calls read with a filler for each of its parts in turn. It may be called again.
-type source func(read func(filler) error) error
-
 // load stores all that a source has. No other load of its tenants runs between the choice of streams and the last write.
 func (l *loader) load(ctx context.Context, from source) error {
 	began, done, stored := l.result, l.Progress.Done.Load(), l.Progress.Samples.Load()
@@ -90,20 +84,17 @@ func (l *loader) load(ctx context.Context, from source) error {
 }
 
 func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bool) error {
-	before, err := l.compare(ctx, from, everyScrape)
+	before, moves, err := l.choose(ctx, from)
 	if err != nil {
 		return err
 	}
-	moves := before.chooseStreams()
 	l.report(before, moves)
 	isMovable, err := l.movable(ctx, from, moves)
 	if err != nil {
 		return err
 	}
-	err = from(func(fill filler) error {
-		return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
-			return fill(ctx, lane, mover{sink, moves, isMovable, l.cluster.ReplicaLabels})
-		})
+	err = from(func(p part) error {
+		return l.store(ctx, p, func(to sink) sink { return mover{to, moves, isMovable, l.cluster.ReplicaLabels} })
 	})
 	if err != nil {
 		return err
@@ -124,6 +115,29 @@ func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bo
 		l.result.Doubled = cmp.Or(l.result.Doubled, before.anyMixed(), after.anyMixed())
 	}
 	return nil
+}
+
+// choose compares what is still to be stored with the cluster. An import that resumes keeps to the streams of its earlier run. If
+// another replica has come into one of those since, it starts again.
+func (l *loader) choose(ctx context.Context, from source) (*comparison, map[tenantStream]unnamedStream, error) {
+	c, err := l.compare(ctx, from, everyScrape)
+	if err != nil {
+		return nil, nil, err
+	}
+	moves, hasBegun := l.ledger.moves()
+	if !hasBegun {
+		moves = c.chooseStreams()
+		l.ledger.setMoves(moves)
+		return c, moves, nil
+	}
+	for own := range c.streams {
+		moves[own] = cmp.Or(moves[own], own.stream)
+		if c.found[meeting{own, moves[own]}].rivals > 0 {
+			l.ledger.reset()
+			return l.choose(ctx, from)
+		}
+	}
+	return c, moves, nil
 }
 
 // movable returns a test of whether a series follows its stream's move.
@@ -194,7 +208,7 @@ func (l *loader) report(c *comparison, moves map[tenantStream]unnamedStream) {
 
 // mover is a frame.Sink that passes samples on in the streams that chooseStreams gave them.
 type mover struct {
-	frame.Sink
+	sink
 	moves     map[tenantStream]unnamedStream
 	isMovable func(labels.Labels) bool
 	extra     batch.ExtraReplicaLabels
@@ -205,9 +219,9 @@ func (m mover) Add(s *frame.Series) error {
 	to, isChosen := m.moves[own]
 	isMoved := isUnnamed && isChosen && to != own.stream
 	if !isMoved || !m.isMovable(s.Labels) || s.Kind == frame.Doubts { // Doubts are about a whole series.
-		return m.Sink.Add(s)
+		return m.sink.Add(s)
 	}
 	moved := *s
 	moved.Labels = labels.NewBuilder(s.Labels).Set(batch.StreamLabel, to.name()).Labels()
-	return m.Sink.Add(&moved)
+	return m.sink.Add(&moved)
 }

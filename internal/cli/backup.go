@@ -91,12 +91,16 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 	for _, damage := range l.Zeroed {
 		fmt.Fprintln(c.err, printable("Warning: "+damage+". Prometheus has gone on without them, as after a power cut."))
 	}
+	nameLeftOut(c, l.LeftOut)
 	warnOfReplicas(c, l)
 	if l.Doubled != "" {
 		err = errors.Join(err, fmt.Errorf("another replica's scrapes of %s were stored with no name during this load, so both now count. %s", l.Doubled, undoDoubling))
 	}
 	return errors.Join(err, r.print(c, l, func(s *sheet) {
 		s.line("Stored %s samples.", humanize.Comma(l.Stored))
+		if l.Resumed > 0 {
+			s.line("An earlier run had stored %s of them. With --restart they are sent again.", humanize.Comma(l.Resumed))
+		}
 		for _, name := range l.Streams {
 			s.line("The cluster has another replica's scrapes with no name, so these are kept apart as replica %s. Queries count each scrape once.", name)
 		}
@@ -219,14 +223,3 @@ func (c counter) Add(s *frame.Series) error {
 }
 
 func (counter) Describe(frame.Metadata) error { return nil }
-
-type importCmd struct {
-	Dirs  []string          `arg:"" name:"dir" help:"A Prometheus snapshot or data folder, a copy of a Thanos bucket, or one block. It is only read."`
-	Label map[string]string `placeholder:"NAME=VALUE" help:"A label for every series that lacks it. Give Prometheus' external_labels here, which only Thanos blocks hold. An empty value drops that label of a Thanos block."`
-	loadRange
-	remote
-}
-
-func (cmd importCmd) Run(c console) error {
-	return cmd.load(c, func(job *backup.Job) (backup.Loaded, error) { return job.Import(c, cmd.Dirs, cmd.Label, cmd.span()) })
-}

@@ -46,7 +46,7 @@ func (r remote) base() string {
 }
 
 func (r remote) client() (*http.Client, error) {
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 16, DialContext: (&net.Dialer{Timeout: 30 * time.Second}).DialContext}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 256, DialContext: (&net.Dialer{Timeout: 30 * time.Second}).DialContext}
 	if r.TLSCA != nil {
 		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(r.TLSCA) {

@@ -94,11 +94,13 @@ func Run(ctx context.Context, cfg Config) error {
 	known.open()
 	inService := reach.newReadiness(ctx, writer, known)
 	var leases loadLeases // set before the handler serves
+	var ledgers importLedgers
+	deleted := func(ctx context.Context) { ledgers.forgetAll(ctx) }
 	confirm := func(ctx context.Context, holder string) error { return leases.confirm(ctx, holder) }
 	checkNow := func() error { return present.CheckPresent(time.Now, writer.SendersNow) }
 	handler := p.API(api.Config{
 		Now: now, CheckNow: checkNow, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: blocking, Ready: inService.ready,
-		Retention: limits.retentionOf, Syntax: syntax,
+		Retention: limits.retentionOf, Deleted: deleted, Syntax: syntax,
 	})
 	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
 		return unpublishedGrids(agent.Map(), writer, reader, shards), nil
@@ -127,6 +129,8 @@ func Run(ctx context.Context, cfg Config) error {
 	accounts.mount(handler, reader, now)
 	leases = loadLeases{rules.Mirror(), present.Now}
 	leases.mount(handler)
+	ledgers = importLedgers{rules.Mirror(), agent.Map, present.Now}
+	ledgers.mount(handler)
 	measuring.Go(func() { limits.keepKnown(ctx) })
 	measuring.Go(func() { limits.keepFresh(ctx) })
 	measuring.Go(func() { limits.keepWatching(ctx) })
