@@ -88,7 +88,8 @@ type Batch struct {
 	// Defines may repeat a label set, or hold one that the shard already knows.
 	Defines []labels.Labels
 	// encoded stands in for Defines after DecodeLazily.
-	encoded encodedDefines
+	encoded  encodedDefines
+	unpacker unpacker
 	// A provisional ref in Floats or Histograms is always within Defines.
 	Floats     []Float
 	Histograms []Histogram
@@ -141,7 +142,7 @@ func (b *Batch) DecodeLazily(entry []byte) error { return b.decode(entry, true) 
 
 func (b *Batch) decode(entry []byte, lazily bool) error {
 	encoded := encodedDefines{lazily: lazily, list: b.encoded.list[:0], text: b.encoded.text[:0]}
-	*b = Batch{Defines: b.Defines[:0], encoded: encoded, Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Exemplars: b.Exemplars[:0], Runs: b.Runs[:0], claims: b.claims[:0]}
+	*b = Batch{Defines: b.Defines[:0], encoded: encoded, unpacker: b.unpacker, Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Exemplars: b.Exemplars[:0], Runs: b.Runs[:0], claims: b.claims[:0]}
 	b.reader = *wire.NewReader(entry)
 	_, err := walk(&b.reader, entry, b)
 	b.reader = wire.Reader{}
@@ -171,7 +172,7 @@ func IsNews(entry []byte) bool { return len(entry) > 1 && entry[1] == kindNews }
 
 // MayDefine reports whether entry, which need not be checked, may define a series.
 func MayDefine(entry []byte) bool {
-	return len(entry) > 2 && entry[1] != kindNews && entry[1] != kindFloats && entry[1] != kindKeyedFloats && entry[2] != 0
+	return len(entry) > 2 && entry[1] != kindNews && entry[1] != kindFloats && entry[2] != 0
 }
 
 // PrimaryOnly reports whether entry is of a kind that no gateway may send.
@@ -238,12 +239,12 @@ func walk(r *wire.Reader, entry []byte, b *Batch) (_ Outline, err error) {
 		if b != nil {
 			b.Step = step
 		}
-	case kindFloats, kindKeyedFloats:
+	case kindFloats:
 		into := b
 		if b == nil {
 			into = new(Batch)
 		}
-		into.Floats, err = readPacked(into.Floats, r.Bytes(), kind == kindKeyedFloats)
+		into.Floats, err = into.unpacker.appendFloats(into.Floats, r.Bytes())
 	case kindSamples, kindPaired:
 		var floats, histograms int
 		defines, labelBytes = readDefines(r, b)

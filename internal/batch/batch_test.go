@@ -106,8 +106,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Add(Stamp{1, 2, 3}.Append(nil, entry))
 	f.Add(siblingsHistory(3, 4))
-	f.Add([]byte{version, kindFloats, 6, 0xc0 | 58, 10, 6, 2, 0xf4, 3})
-	f.Add([]byte{version, kindKeyedFloats, 6, 17, 1, 2, 3, 4, 44})
+	f.Add([]byte{version, kindFloats, 12, 2, 1, 2, 0, 6, 2, 0xc0 | 17, 0x40 | 51, 0x65, 0, 44, 3})
 	f.Add((&Upkeep{1, true, 2, SlotRange{7, 9}, []Ending{{3, 4}}, []Ending{{5, 6}}, Listed}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var relay, again Relay

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -23,8 +24,8 @@ func TestPackedFloatsKeepEveryBit(t *testing.T) {
 			rapid.Map(rapid.IntRange(0, 2*64-1), func(i int) float64 { return float64(uint64(1)<<(i/2) - uint64(i%2)) }),
 			rapid.SampledFrom([]float64{0, math.Copysign(0, -1), math.Float64frombits(value.StaleNaN), math.Inf(-1)}))
 		var p Packer
-		p.Reset(rapid.Bool().Draw(t, "keyed"))
 		var last Float
+		timeShift := rapid.SampledFrom([]int{0, 32, 40, 40}).Draw(t, "timeShift")
 		want := make([]Float, rapid.IntRange(0, 40).Draw(t, "n"))
 		for i := range want {
 			slot, gen := last.Ref.Slot()+rapid.SampledFrom([]uint32{1, 12, 12, 0}).Draw(t, "stride"), last.Ref.Gen()
@@ -35,7 +36,7 @@ func TestPackedFloatsKeepEveryBit(t *testing.T) {
 				gen = rapid.Uint32Max(ProvisionalGen-1).Draw(t, "gen")
 			}
 			if rapid.Bool().Draw(t, "later") {
-				last.T += number.Draw(t, "t")
+				last.T += number.Draw(t, "t") >> timeShift
 			}
 			last = Float{MakeRef(slot, gen), last.T, values.Draw(t, "v")}
 			want[i] = last
@@ -53,11 +54,14 @@ func TestPackedFloatsKeepEveryBit(t *testing.T) {
 // Logs hold these bytes.
 func TestPackedRecordsAreAsTheFormatSays(t *testing.T) {
 	var p Packer
-	p.Reset(false)
 	for _, f := range []Float{{MakeRef(5, 2), 3, 7}, {MakeRef(17, 2), 3, 300}, {MakeRef(29, 2), 3, 300}, {MakeRef(28, 2), 2, 0.25}} {
 		p.Float(f.Ref, f.T, f.V)
 	}
-	require.Equal(t, []byte{4, 24, 13, 0xc0 | 7, 10, 6, 2, 0x40 | 17, 24, 44, 55, 0x80 | 58, 1, 1, 0xf4, 3}, p.Append(nil))
+	header := []byte{4, 24, 16, 4, 2, 4 | 1<<5, 0, 4, 2}
+	heads := []byte{0xc0 | 7, 0x40 | 17, 45, 0xc0 | 52}
+	scrapesAndSlots := []byte{0b0_00101_0_1, 0b100_00110, 0b11}
+	values := []byte{300 - 256, 250, 0x80}
+	require.Equal(t, slices.Concat(header, heads, scrapesAndSlots, values), p.Append(nil))
 	require.False(t, MayDefine(p.Append(nil)))
 }
 

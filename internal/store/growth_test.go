@@ -190,10 +190,9 @@ func overlappingSelectors(count int) dimension {
 	return onSeries(func([]batch.Ref) []byte { return d.Append(nil) })
 }
 
-func packedFloats(keyed bool) dimension {
+func packedFloats() dimension {
 	return onSeries(func(refs []batch.Ref) []byte {
 		var p batch.Packer
-		p.Reset(keyed)
 		for _, ref := range refs {
 			p.Float(ref, grownAt+1000, 1)
 		}
@@ -229,8 +228,7 @@ func dimensionsByKind() map[byte]map[string]dimension {
 			return u.Append(nil)
 		})},
 		6:  {},
-		24: {"packed floats": packedFloats(false)},
-		25: {"packed keys": packedFloats(true)},
+		24: {"packed floats": packedFloats()},
 		15: {"registers": onSeries(func(refs []batch.Ref) []byte {
 			var puts []register.Put
 			for i := range slices.Backward(refs) {

@@ -87,14 +87,12 @@ func (m *merger) link(calls []*call) {
 func (m *merger) encode(first *pending) {
 	isHistory := len(first.floats) > 1 && first.floats[0].Ref == first.floats[1].Ref
 	m.builder.Reset()
-	m.packer.Reset(false)
+	m.packer.Reset()
 	for w := first; w != nil; w = w.next {
 		if isHistory {
 			m.builder.Floats(w.floats)
 		} else {
-			for i := range w.floats {
-				m.packer.Float(w.floats[i].Ref, w.floats[i].T, w.floats[i].V)
-			}
+			m.packer.Floats(w.floats)
 		}
 		w.floats = nil
 	}

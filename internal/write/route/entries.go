@@ -108,7 +108,7 @@ func (r *writeBatch) encode() {
 		p := &r.parcels[id]
 		packs := r.keyed && !slices.ContainsFunc(p.items, r.needsBuilder)
 		r.builder.Reset()
-		r.packer.Reset(true)
+		r.packer.Reset()
 		r.checks.beginEntry(id)
 		for _, it := range p.items {
 			if at+ahead < len(r.items) {
