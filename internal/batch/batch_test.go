@@ -112,7 +112,7 @@ func FuzzDecode(f *testing.F) {
 		var relay, again Relay
 		if relay.Decode(data) == nil {
 			require.NoError(t, again.Decode(relay.Append(nil)))
-			require.Equal(t, relay, again)
+			require.Equal(t, []any{relay.To, string(relay.Frame)}, []any{again.To, string(again.Frame)})
 		}
 		var b Batch
 		defines, err := Check(data)
