@@ -42,6 +42,28 @@ func TestKnownARunawayThatWasNeverRefusedDoublesAfterARestart(t *testing.T) {
 	})
 }
 
+func TestKnownAnHeirThatCannotBeToldLetsASmallerRunawayDouble(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		const steady = limit * 3 / 10
+		runaway := of("bad", "x")
+		for range 3 {
+			n.scrape(of("web", "y"), 0, steady)
+			n.scrape(of("api", "z"), 0, steady)
+		}
+		require.Positive(t, n.scrape(runaway, 0, limit))
+		before := n.live()
+		n.start(New(limit))
+		n.ledger.SetUntold(true)
+		n.scrape(runaway, 0, 4*limit)
+		require.LessOrEqual(t, n.live()-2*steady, 2*(before-2*steady)+limit/groupPart)
+		var broken error
+		if n.live() > before+limit/groupPart {
+			broken = fmt.Errorf("%d series became %d, with a limit of %d", before, n.live(), limit)
+		}
+		knownbug.Open(t, "untold-heir-doubles-small-runaway", broken)
+	})
+}
+
 func TestKnownSeriesThatEndedJustBeforeARestartCountAgain(t *testing.T) {
 	withNode(t, func(t *testing.T, n *node) {
 		const size = limit * 7 / 8
