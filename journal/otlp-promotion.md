@@ -36,3 +36,8 @@ For 15 minutes after a change each renamed sample brings a marker's request with
 
 A real collector 0.165 sent six SDK-like processes and a scrape of Prometheus to both systems, with five attributes promoted. All 78 series of the first were equal.
 The scrape's 703 differed only in `instance`, which Tidemark [derives for a loopback address](otlp-identity.md) once an attribute says where it runs.
+
+## Under faults
+
+Eight processes sent 100 counters each second for 75 s, each try to any of three gateways. A tenth of the exports were held back for up to 8 s, and a tenth were sent again. The choice changed three times,
+all while one gateway was paused. Around the changes a node and a gateway were killed, and a node was paused. In that one run 152 tries failed, each of the 60,000 points was stored once, and `sum` was right at every second.

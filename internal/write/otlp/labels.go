@@ -100,7 +100,7 @@ func (b *labeller) appendShared(dst labelList, p *point) labelList {
 		}
 	}
 	dst = dst.withSender(p.resource)
-	for _, l := range p.scope.labels {
+	for _, l := range p.labels {
 		dst = dst.set(l.Name, l.Value)
 	}
 	return dst
