@@ -165,4 +165,5 @@ func TestWhatHoldsALargeShardUp(t *testing.T) {
 	s.report("renewing labels", func() { s.beside(s.FollowDictionary) })
 	s.report("query after it", s.selects("__name__", name, "namespace", "team-7"))
 	s.report("checkpoint", func() { s.beside(s.Flush) })
+	s.report("opening", func() { storetest.Open(t, s.Store, 0) })
 }
