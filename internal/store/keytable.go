@@ -231,8 +231,28 @@ func (l *liveSet) indexAll() {
 	for i, size := range sizes {
 		l.newPart(i, depth, size, tidyPercent)
 	}
+	var capacity [viewLen]keyedSlot
+	some := capacity[:0]
 	for slot := range l.all {
-		low := l.identityAt(slot).digest.low()
-		l.byKey.partOf(low).put(low, slot)
+		some = append(some, keyedSlot{l.identityAt(slot).digest.low(), slot})
+		if len(some) == cap(some) {
+			l.byKey.putAll(some)
+			some = some[:0]
+		}
+	}
+	l.byKey.putAll(some)
+}
+
+// putAll is put for some keys, with their waits for memory overlapped.
+func (t *keyTable) putAll(some []keyedSlot) {
+	var sum uint32
+	for _, k := range some {
+		p := t.partOf(k.low)
+		i, _ := p.home(k.low)
+		sum += p.cells[i]
+	}
+	runtime.KeepAlive(sum)
+	for _, k := range some {
+		t.partOf(k.low).put(k.low, k.slot)
 	}
 }

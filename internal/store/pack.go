@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"math"
 	"slices"
@@ -93,30 +94,8 @@ func (c *capture) sortByStrip() seriesByStrip {
 			from = to
 		}
 	}
-	out.strips = sortBySource(out.strips)
+	out.strips = sortByNumber(out.strips, func(s *stripSpan) uint64 { return s.source })
 	return out
-}
-
-// sortBySource keeps the order of one source's strips.
-func sortBySource(strips []stripSpan) []stripSpan {
-	const sourceBits, digitBits = 48, 8
-	other := make([]stripSpan, len(strips))
-	for shift := 0; shift < sourceBits; shift += digitBits {
-		var next [1<<digitBits + 1]int32
-		for i := range strips {
-			next[int(uint8(strips[i].source>>shift))+1]++
-		}
-		for digit := range 1 << digitBits {
-			next[digit+1] += next[digit]
-		}
-		for _, s := range strips {
-			digit := uint8(s.source >> shift)
-			other[next[digit]] = s
-			next[digit]++
-		}
-		strips, other = other, strips
-	}
-	return strips
 }
 
 func (s *seriesByStrip) siblings(i int) []written { return s.series[s.strips[i].from:s.strips[i].to] }
@@ -134,15 +113,26 @@ func (s *seriesByStrip) prefetch(i int, frozen *head.Frozen) {
 
 // finish ends a file with the catalog of the captured retirees.
 func (c *capture) finish(w *segment.Writer) error {
-	listed := slices.DeleteFunc(slices.Clone(c.retirees), func(r *retiree) bool { return r.is(aStream) })
-	slices.SortFunc(listed, func(a, b *retiree) int {
+	type row struct { // Comparing retirees themselves would wait for memory at each step.
+		key    segment.Key
+		newest int64
+		place  uint64 // its strip's serial number and its lane
+		*retiree
+	}
+	listed := make([]row, 0, len(c.retirees))
+	for _, r := range c.retirees {
+		if !r.is(aStream) {
+			listed = append(listed, row{r.key, r.newest, uint64(r.strip.Serial)<<8 | uint64(r.buffer.Place().Lane), r})
+		}
+	}
+	slices.SortFunc(listed, func(a, b row) int {
 		if order := segment.CompareInCatalog(a.key, a.newest, b.key, b.newest); order != 0 {
 			return order
 		}
-		return compareRetirees(a, b)
+		return cmp.Compare(a.place, b.place)
 	})
 	return w.FinishInOrder(len(listed), func(i int) segment.Key { return listed[i].key }, func(i int) segment.Entry {
-		r := listed[i]
+		r := listed[i].retiree
 		e := r.entry()
 		if r.choice != nil {
 			e.Note = r.choice.CatalogNote(r.retiredAt)

@@ -133,7 +133,13 @@ func (st *state) placeAll(saved []head.Place) error {
 		encoded = st.live.pool.Append(encoded[:0], s.labels)
 		return definitionOf(encoded)
 	}
-	founders := map[uint32]uint32{} // by saved strip: the slot of its first series
+	type founder struct{ savedStrip, slot, strip uint32 } // of a strip's first series
+	const spareStrips = 1 << 16
+	var strips uint32
+	for _, p := range saved {
+		strips = max(strips, min(p.Strip, uint32(2*len(saved)+spareStrips)))
+	}
+	founders := make([]founder, strips+1) // by saved strip. Those of a shard that has shrunk much may collide, and so be split
 	for _, slot := range slots {
 		s, seriesSlot := st.live.lifeAt(slot), uint32(noSlot)
 		if s.is(aStream) {
@@ -150,14 +156,13 @@ func (st *state) placeAll(saved []head.Place) error {
 			continue
 		}
 		p := saved[slot]
-		founder, ok := founders[p.Strip]
-		if ok {
-			p.Strip = st.live.at(founder).buffer.Place().Strip
-		}
-		if !ok || !st.arena.Unused(p) || !st.mayShare(&s, founder) {
-			founders[saved[slot].Strip] = slot
+		first := &founders[p.Strip%(strips+1)]
+		isFounded := first.strip != 0 && first.savedStrip == p.Strip
+		p.Strip = first.strip
+		if !isFounded || !st.arena.Unused(p) || !st.mayShare(&s, first.slot) {
 			d := define(&s)
 			p.Strip = st.arena.NewStrip(st.originOf(&s, &d, seriesSlot, s.oldest))
+			*first = founder{saved[slot].Strip, slot, p.Strip}
 		}
 		st.settle(slot, p)
 	}
@@ -192,8 +197,7 @@ func (st *state) inOrderOfBirth() ([]uint32, error) {
 			return nil, fmt.Errorf("%w: the stream in slot %d has no series", wire.ErrMalformed, slot)
 		}
 	}
-	slices.SortFunc(series, func(a, b born) int { return cmp.Compare(a.birth, b.birth) })
-	for i, s := range series {
+	for i, s := range sortByNumber(series, func(s *born) uint64 { return s.birth }) {
 		slots[i] = s.slot
 	}
 	return slots, nil
