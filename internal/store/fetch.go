@@ -246,7 +246,7 @@ func (im *Import) download(peer Peer, b shardfile.Blob) (string, *segment.Segmen
 	}
 	offset, err := out.Seek(0, io.SeekEnd)
 	if err == nil {
-		err = peer.download(b, offset, &shardfile.SyncingWriter{File: out})
+		err = peer.download(b, offset, &wire.SyncingWriter{File: out})
 	}
 	var seg *segment.Segment
 	if err = errors.Join(err, out.Close()); err == nil {

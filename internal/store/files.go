@@ -165,7 +165,7 @@ func (s *Store) spool(fill func(io.Writer) error) (path string, seg *segment.Seg
 	if err != nil {
 		return "", nil, err
 	}
-	if err = errors.Join(fill(f), f.Sync(), f.Close()); err == nil {
+	if err = errors.Join(fill(&wire.SyncingWriter{File: f}), f.Sync(), f.Close()); err == nil {
 		seg, err = s.openSegment(f.Name())
 	}
 	if err != nil {

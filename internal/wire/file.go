@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -35,6 +36,32 @@ func Seal(magic string, version byte, payload []byte) []byte {
 	return AppendChecksum(b)
 }
 
+// syncBytes is how much of a large file may wait in the page cache. A checkpoint of 300 MB that was flushed at once held up the
+// log's fsyncs, and so every write, for 130 to 200 ms.
+const syncBytes = 2 << 20
+
+// SyncingWriter syncs its file after every syncBytes.
+type SyncingWriter struct {
+	File     *os.File
+	unsynced int
+}
+
+func (w *SyncingWriter) Write(data []byte) (written int, _ error) {
+	for chunk := range slices.Chunk(data, syncBytes) {
+		n, err := w.File.Write(chunk)
+		written += n
+		w.unsynced += n
+		if err == nil && w.unsynced >= syncBytes {
+			w.unsynced = 0
+			err = w.File.Sync()
+		}
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
 // WriteFile replaces path with what Seal returns. After a crash the file is the old one or the new one; once WriteFile
 // returns it is the new one. Calls for one path must not overlap.
 func WriteFile(path, magic string, version byte, payload []byte) error {
@@ -42,7 +69,7 @@ func WriteFile(path, magic string, version byte, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(Seal(magic, version, payload))
+	_, err = (&SyncingWriter{File: f}).Write(Seal(magic, version, payload))
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}

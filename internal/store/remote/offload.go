@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // errNoRoom puts off work on remote files.
@@ -157,7 +158,7 @@ func (t *Tier) spoolUnnamed(fill func(io.Writer) error) (*segment.Segment, error
 		return nil, err
 	}
 	defer os.Remove(f.Name())
-	if err = errors.Join(fill(&shardfile.SyncingWriter{File: f}), f.Close()); err != nil {
+	if err = errors.Join(fill(&wire.SyncingWriter{File: f}), f.Close()); err != nil {
 		return nil, err
 	}
 	return t.disk.OpenSegment(f.Name())

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // downloadsAtOnce is for one shard.
@@ -102,7 +103,7 @@ func (r *Restore) downloadObject(ctx context.Context, o objects.Object) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(r.from.Download(ctx, o, &shardfile.SyncingWriter{File: out}), out.Close()); err == nil {
+	if err = errors.Join(r.from.Download(ctx, o, &wire.SyncingWriter{File: out}), out.Close()); err == nil {
 		err = os.Rename(out.Name(), path)
 	}
 	return errors.Join(err, os.RemoveAll(out.Name()))

@@ -6,7 +6,6 @@ package shardfile
 
 import (
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -145,23 +144,3 @@ func (f *File) RecentDamage() error {
 
 // NoteDamage says that a remote file's object is missing or damaged.
 func (f *File) NoteDamage(err *objects.Error) { f.damage.Store(&objectDamage{err, time.Now()}) }
-
-// syncBytes is how much of a download may wait in the page cache. A gigabyte that was flushed at once would hold up the log's
-// fsyncs for seconds, and only after the copy had run at the speed of memory.
-const syncBytes = 2 << 20
-
-// SyncingWriter syncs its file after every syncBytes.
-type SyncingWriter struct {
-	File     *os.File
-	unsynced int
-}
-
-func (w *SyncingWriter) Write(chunk []byte) (int, error) {
-	n, err := w.File.Write(chunk)
-	w.unsynced += n
-	if err != nil || w.unsynced < syncBytes {
-		return n, err
-	}
-	w.unsynced = 0
-	return n, w.File.Sync()
-}
