@@ -195,7 +195,7 @@ func (n *estateNode) churn(d time.Duration) (upkeep time.Duration) {
 			upkeep += threadTime(n.t, n.sweep)
 			n.lookUp()
 		}
-		upkeep += threadTime(n.t, n.checkpoint)
+		upkeep += processTime(n.t, n.checkpoint) // The store merges on goroutines of its own too.
 	}
 	return upkeep
 }

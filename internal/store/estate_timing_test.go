@@ -2,7 +2,10 @@ package store_test
 
 import (
 	"flag"
+	"os"
+	"regexp"
 	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -17,6 +20,7 @@ import (
 var (
 	estateScale  = flag.Float64("estate-scale", 0, "measure the store under this share of the estate")
 	estateShards = flag.Int("estate-shards", 128, "on so many shards")
+	estateSlice  = flag.String("estate-slice", "", "with only these metrics")
 	estateSeed   = flag.Uint64("estate-seed", 1, "with this seed")
 )
 
@@ -26,7 +30,7 @@ func TestWhatTheEstateCosts(t *testing.T) {
 		t.Skip("needs -estate-scale, such as 0.01")
 	}
 	bubble.Test(t, func(t *testing.T) {
-		n := newEstateNode(t, estate.Config{Seed: *estateSeed, Scale: *estateScale}, *estateShards)
+		n := newEstateNode(t, estate.Config{Seed: *estateSeed, Scale: *estateScale, Slice: *estateSlice}, *estateShards)
 		n.scrape(time.Minute)
 		t.Logf("%d series: %d ns for each, with its first samples", n.births, int(n.applying)/n.births)
 		var heap float64
@@ -56,14 +60,15 @@ func TestWhatADayOfChurnCosts(t *testing.T) {
 		t.Skip("needs -estate-scale, such as 0.001")
 	}
 	bubble.Test(t, func(t *testing.T) {
-		n := newEstateNode(t, estate.Config{Seed: *estateSeed, Scale: *estateScale}, *estateShards)
+		n := newEstateNode(t, estate.Config{Seed: *estateSeed, Scale: *estateScale, Slice: *estateSlice}, *estateShards)
 		n.churn(time.Hour)
 		for hour := 3; hour <= 25; hour += 2 {
 			n.births, n.samples, n.applying = 0, 0, 0
 			upkeep := n.churn(2 * time.Hour)
 			u := n.store.Stats()
-			t.Logf("hour %d: %d live series, %d born; for each live one %.0f bytes of heap and %d of %d files; applying %v, upkeep %v, look-ups %v",
-				hour, u.Series, n.births, n.heap()/float64(u.Series), u.Bytes/u.Series, u.Files,
+			t.Logf("hour %d: %d live series, %d born; for each live one %.0f bytes of heap, and %d of %d files, of which %d are resident; "+
+				"applying %v, upkeep %v, look-ups %v",
+				hour, u.Series, n.births, n.heap()/float64(u.Series), u.Bytes/u.Series, u.Files, residentFileBytes()/u.Series,
 				n.applying.Round(time.Millisecond), upkeep.Round(time.Millisecond), threadTime(t, n.lookUp).Round(time.Microsecond))
 		}
 	})
@@ -76,7 +81,7 @@ func TestWhatFilesCost(t *testing.T) {
 	}
 	bubble.Test(t, func(t *testing.T) {
 		const periods = 8
-		n := newEstateNode(t, estate.Config{Seed: *estateSeed, Scale: *estateScale}, *estateShards)
+		n := newEstateNode(t, estate.Config{Seed: *estateSeed, Scale: *estateScale, Slice: *estateSlice}, *estateShards)
 		var checkpoints []int
 		var merging time.Duration
 		for range periods {
@@ -115,4 +120,14 @@ func processTime(t *testing.T, work func()) time.Duration {
 	work()
 	require.NoError(t, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &after))
 	return time.Duration(after.Nano() - before.Nano())
+}
+
+// residentFileBytes returns those of this process' segments, or 0 on another system than Linux.
+func residentFileBytes() (bytes int64) {
+	maps, _ := os.ReadFile("/proc/self/smaps")
+	for _, mapping := range regexp.MustCompile(`\.seg\n(?:.*\n)*?Rss: +([0-9]+) kB`).FindAllSubmatch(maps, -1) {
+		kB, _ := strconv.ParseInt(string(mapping[1]), 10, 64)
+		bytes += kB << 10
+	}
+	return bytes
 }

@@ -195,6 +195,9 @@ func faultError(recovered any) error {
 // Size is the length of the file.
 func (s *Segment) Size() int64 { return int64(len(s.data)) }
 
+// Series returns how many have samples here.
+func (s *Segment) Series() int { return s.records.len() }
+
 // ReadAt reads the file's bytes.
 func (s *Segment) ReadAt(p []byte, off int64) (n int, err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)

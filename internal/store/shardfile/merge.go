@@ -1,6 +1,7 @@
 package shardfile
 
 import (
+	"math"
 	"time"
 
 	"harborline.example/tidemark/internal/store/segment"
@@ -9,8 +10,10 @@ import (
 const (
 	// fanIn files of one level, or up to maxFanIn if more are waiting, merge into one of the next.
 	fanIn, maxFanIn = 4, 16
-	// MaxBytes bounds a merge.
-	MaxBytes = 1 << 30
+	// MaxBytes bounds a merge, but for a shard that is so large that four of its checkpoints would be more. A file must stay under 4 GiB.
+	MaxBytes, maxBytesIfLarge = 1 << 30, 3 << 30
+	// bytesPerSeries lets eight checkpoints merge. Over half of each is its series' keys, which a merge keeps once.
+	bytesPerSeries = 450
 	// RetentionShare of the retention is the most that a file spans. It is deleted whole, so a longer one would hold much expired data.
 	RetentionShare = 8
 	// minSpan is for a shard whose newest samples are old, unless the retention is short.
@@ -42,14 +45,19 @@ func PickMerge(files []*File, span float64, budget int, eligible func(*File) boo
 		return nil
 	}
 	var best []*File
-	least := int64(MaxBytes)
+	least := int64(math.MaxInt64)
 	for _, i := range candidates[:len(candidates)-budget/2] {
 		size := files[i].WholeSize() + files[i+1].WholeSize()
-		if size < least && eligible(files[i+1]) {
+		if size < least && size < mostBytes(files[i]) && eligible(files[i+1]) {
 			best, least = files[i:i+2], size
 		}
 	}
 	return best
+}
+
+// mostBytes bounds a merge that begins with some file.
+func mostBytes(first *File) int64 {
+	return min(max(MaxBytes, bytesPerSeries*int64(first.Series())), maxBytesIfLarge)
 }
 
 // LongestRun returns the longest prefix of files that belong, and are within the limits of one merge.
@@ -59,7 +67,7 @@ func LongestRun(files []*File, span float64, belongs func(*File) bool) []*File {
 	var size int64
 	for n, f := range files {
 		first, last, size = min(first, f.Newest()), max(last, f.Newest()), size+f.WholeSize()
-		isTooLarge := size > MaxBytes || float64(last)-float64(first) > span
+		isTooLarge := size > mostBytes(files[0]) || float64(last)-float64(first) > span
 		if n == maxFanIn || !belongs(f) || isTooLarge {
 			return files[:n]
 		}
