@@ -69,7 +69,7 @@ func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	began := time.Now()
 	before := q.held.used.Load()
-	read, path := q.exact, &q.metrics.exact
+	read, path := q.exactShared, &q.metrics.exact
 	q.metric = rd.Leaf.Metric()
 	q.byNews = rd.ByNews
 	q.witnessed = rd.Witnessed && q.permits != nil

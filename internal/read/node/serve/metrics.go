@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	summary, exact, samples, lookup pathMetrics
+	sharedScans                     prometheus.Counter
 }
 
 type pathMetrics struct {
@@ -34,8 +35,11 @@ func newMetrics(reg prometheus.Registerer, s *Service) *metrics {
 	f.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_node_read_memory_bytes", Help: "Memory held by the results of running reads.",
 	}, func() float64 { return float64(s.memory.running.Used()) })
+	sharedScans := f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_node_shared_scans_total", Help: "Exact reads that took the result of another's scan.",
+	})
 	path := func(name string) pathMetrics {
 		return pathMetrics{seconds.WithLabelValues(name), samples.WithLabelValues(name)}
 	}
-	return &metrics{summary: path("summary"), exact: path("exact"), samples: path("samples"), lookup: path("lookup")}
+	return &metrics{summary: path("summary"), exact: path("exact"), samples: path("samples"), lookup: path("lookup"), sharedScans: sharedScans}
 }

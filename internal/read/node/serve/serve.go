@@ -108,6 +108,7 @@ type Service struct {
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
 	costs   readCosts
+	scans   scans
 	guard   *contain.Guard
 	metrics *metrics
 }
