@@ -1,7 +1,10 @@
 package remotewrite
 
 import (
+	"bytes"
 	"flag"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,6 +53,29 @@ func benchmarkDecode(b *testing.B, v Version, bodies [][]byte) {
 			}
 			req.Release()
 		}
+	}
+	b.ReportMetric(float64(cpuTime()-before)/float64(series), "cpu-ns/series")
+}
+
+// BenchmarkFirstScrape times all that a gateway does for new series, and the model's decoding of them.
+func BenchmarkFirstScrape(b *testing.B) {
+	bodies := estateBodies(200)
+	series := 0
+	before := cpuTime()
+	for b.Loop() {
+		c := routetest.New(3).UseKeys()
+		c.Discard = true
+		receiver := New(c.Writer(b, route.Config{}))
+		var senders sync.WaitGroup
+		for some := range slices.Chunk(bodies, 10) {
+			senders.Go(func() {
+				for _, body := range some {
+					must(receiver.Write(b.Context(), V1, bytes.NewReader(body)))
+				}
+			})
+		}
+		senders.Wait()
+		series += c.Counts().Defines
 	}
 	b.ReportMetric(float64(cpuTime()-before)/float64(series), "cpu-ns/series")
 }

@@ -152,6 +152,9 @@ func (m *message) keyLabels(from, to int) (end int) {
 }
 
 func labelV1(encoded []byte) (l labels.Label, ok bool) {
+	if name, value, ok := keys.CutLabel(encoded); ok {
+		return labels.Label{Name: view(name), Value: view(value)}, true
+	}
 	pair := fields{data: encoded}
 	for pair.next() {
 		switch pair.tag {

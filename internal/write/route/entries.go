@@ -156,17 +156,26 @@ func (f *floatSample) key() batch.SeriesKey {
 	return batch.SeriesKey{Short: f.short, Tail: uint64(f.ref)}
 }
 
+// prefetch fetches the start of an item's floats or labels, which another core wrote up to a tick ago.
 func (r *writeBatch) prefetch(it item) {
-	const perLine, most = 2, 16
-	if it.kind != floatsItem {
+	const lineBytes, mostLines = 64, 8
+	var start, size uintptr
+	switch req := r.parts[it.part].Request; it.kind {
+	case floatsItem:
+		start = uintptr(unsafe.Pointer(&req.floats[it.from]))
+		size = uintptr(it.len()) * unsafe.Sizeof(floatSample{})
+	case defineItem:
+		text := wire.LabelBytes(req.defines[it.from].lset)
+		start = uintptr(unsafe.Pointer(unsafe.SliceData(text)))
+		size = uintptr(len(text))
+	default:
 		return
 	}
-	floats := r.parts[it.part].floats[it.from:min(it.to, it.from+most)]
-	lines := make([]uintptr, 0, most/perLine+1)
-	for i := 0; i < len(floats); i += perLine {
-		lines = append(lines, uintptr(unsafe.Pointer(&floats[i])))
+	lines := make([]uintptr, 0, mostLines)
+	for line := start &^ (lineBytes - 1); line < start+size && len(lines) < mostLines; line += lineBytes {
+		lines = append(lines, line)
 	}
-	lane.Prefetch(append(lines, uintptr(unsafe.Pointer(&floats[len(floats)-1]))))
+	lane.Prefetch(lines)
 }
 
 // add adds one of r's items to a round's builder.

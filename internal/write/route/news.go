@@ -47,22 +47,22 @@ func (r *Request) announce() error {
 func (r *Request) newsOfSeries() (pods []placement.Pod) {
 	var last [2]placement.Pod
 	var metrics map[string]bool
+	lastName := ""
 	for _, d := range r.defines {
 		if s := &r.series[d.series]; s.ref == batch.NoRef || s.unlisted {
 			continue
 		}
-		for i, p := range placement.NewsOf(d.lset) {
+		for i, p := range d.news {
 			if p.Name != 0 && p != last[i] {
 				pods, last[i] = append(pods, p), p
 			}
 		}
-		if name := d.lset.Get(model.MetricNameLabel); !metrics[name] {
-			if metrics == nil {
-				metrics = map[string]bool{}
-			}
-			metrics[name] = true
+		name := d.lset.Get(model.MetricNameLabel)
+		if name != lastName && !metrics[name] {
+			metrics = withEntry(metrics, name, true)
 			pods = append(pods, placement.NewsOfMetric(name))
 		}
+		lastName = name
 	}
 	return pods
 }

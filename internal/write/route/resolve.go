@@ -53,6 +53,7 @@ func (r *Request) Resolve(body Body) error {
 // It returns the first series that it has not come to.
 func (r *Request) defineUntil(full func() bool) (i int, _ error) {
 	var firstBad error
+	var placer placer
 	had := len(r.defines)
 	for ; i < len(r.series); i++ {
 		s := &r.series[i]
@@ -78,8 +79,8 @@ func (r *Request) defineUntil(full func() bool) (i int, _ error) {
 			}
 			continue
 		}
-		s.shard = r.layout.ShardOf(lset)
-		r.defines = append(r.defines, define{uint32(i), lset})
+		s.shard = placer.place(r.layout, lset, r.list)
+		r.defines = append(r.defines, define{uint32(i), lset, placer.news})
 		r.size += defineBytes(lset)
 	}
 	if firstBad != nil {

@@ -18,8 +18,8 @@ import (
 // So on average no more known series go with labels than there are new ones, whatever the gateway has forgotten.
 
 const (
-	// lookupTimeout is how long a request waits for the answers to its look-ups, before it goes by key.
-	lookupTimeout = 100 * time.Millisecond
+	// A request waits for one part in lookupShare of its timeout for the answers to its look-ups, and then goes by key.
+	lookupShare = 30
 	// maxLookups bounds the messages of a gateway that has just started, whose requests have 70 unconfirmed sources each.
 	maxLookups = 4
 )
@@ -135,7 +135,7 @@ func (r *Request) lookUp(groups [][]uint32) (isNew []bool) {
 		defer cancel()
 	}
 	isNew = make([]bool, len(groups))
-	timeout := time.NewTimer(lookupTimeout)
+	timeout := time.NewTimer(r.w.cfg.Timeout / lookupShare)
 	defer timeout.Stop()
 	for range groups {
 		select {
