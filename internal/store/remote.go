@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/store/pairs"
@@ -81,7 +83,6 @@ func (d diskForRemote) SpareBytes() int64                              { return 
 func (d diskForRemote) MergeMemory() int64                             { return d.s.maxMerge }
 func (d diskForRemote) FileBudget() int                                { return d.s.fileBudget() }
 func (d diskForRemote) AllCold(some, files []*shardfile.File) bool     { return d.s.allCold(some, files) }
-func (d diskForRemote) Compress(dst, data []byte) []byte               { return d.s.encoder.EncodeAll(data, dst) }
 func (d diskForRemote) Decompress(packed []byte) ([]byte, error) {
 	return d.s.decoder.DecodeAll(packed, nil)
 }
@@ -156,4 +157,10 @@ func (v shardForRemote) Example(keys []segment.Key, in segment.Range) (example s
 		return false
 	})
 	return example, err
+}
+
+func (d diskForRemote) Compress(dst, data []byte) []byte {
+	encoder := d.s.encoders.Get().(*zstd.Encoder)
+	defer d.s.encoders.Put(encoder)
+	return encoder.EncodeAll(data, dst)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/zstd"
+
 	"harborline.example/tidemark/internal/store/labelpool"
 )
 
@@ -46,6 +48,13 @@ func (sh *Shard) earlierLabels(st *snapshot) earlierLabels {
 // sizeFrame begins a frame that decoders skip. It has the size of the whole state, which spares a copy at each later frame.
 const sizeFrame = "\x5d\x2a\x4d\x18\x08\x00\x00\x00"
 
+// newEncoder is for a pool. An encoder keeps its last output alive, which may be the state of a very large shard.
+func newEncoder() any {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), // Only bad options fail.
+		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
+	return e
+}
+
 // compress returns the saved state, and what a later one may take over from it.
 func (s *Store) compress(st *snapshot, w *seriesWriter, earlier earlierLabels) ([]byte, savedLabels) {
 	l := savedLabels{Saved: w.labels.Saved(), additions: earlier.additions, renewals: st.renewals, removal: st.lastRemoval()}
@@ -57,13 +66,15 @@ func (s *Store) compress(st *snapshot, w *seriesWriter, earlier earlierLabels) (
 	head = stateSeries.AppendStart(head, w.sectionSize(l.Saved))
 	head = binary.AppendUvarint(head, uint64(l.PairBytes))
 
+	encoder := s.encoders.Get().(*zstd.Encoder)
+	defer s.encoders.Put(encoder)
 	const usualRatio = 2
 	out := make([]byte, 0, len(earlier.pairFrames)+len(earlier.setFrames)+len(w.digests)+(len(added.Pairs)+len(w.slots))/usualRatio)
 	out = append(out, sizeFrame+"12345678"...)
 	size := earlier.PairBytes + earlier.SetBytes
 	addFrame := func(data []byte) {
 		if len(data) > 0 {
-			out = s.encoder.EncodeAll(data, out)
+			out = encoder.EncodeAll(data, out)
 			size += len(data)
 		}
 	}

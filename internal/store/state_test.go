@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"strconv"
+	"sync"
 	"testing"
 	"unsafe"
 
@@ -122,9 +123,8 @@ func (st *state) encoded() []byte {
 			w.add(&s)
 		}
 	}
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest))
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
-	packed, _ := (&Store{encoder: encoder}).compress(saved, w, earlierLabels{})
+	packed, _ := (&Store{encoders: sync.Pool{New: newEncoder}}).compress(saved, w, earlierLabels{})
 	data, _ := decoder.DecodeAll(packed, nil)
 	return data
 }

@@ -72,11 +72,10 @@ type Store struct {
 	merging  atomic.Int64  // bytes of the files that are being merged
 	expired  atomic.Bool   // see HasExpired
 	mapped   *atomic.Int64 // see MappedBytes
-	encoder  *zstd.Encoder
 	decoder  *zstd.Decoder
 
-	scratch, samples         sync.Pool
-	merged, evictedExemplars prometheus.Counter
+	scratch, samples, encoders sync.Pool
+	merged, evictedExemplars   prometheus.Counter
 
 	ctx                 context.Context // ends at Close
 	cancel              context.CancelFunc
@@ -110,6 +109,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		mapped:      new(atomic.Int64),
 		scratch:     sync.Pool{New: func() any { return new(scratch) }},
 		samples:     sync.Pool{New: func() any { return new(Samples) }},
+		encoders:    sync.Pool{New: newEncoder},
 		compactions: make(chore, compactors), scrubs: make(chore, 1),
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64), maxMerge: cmp.Or(opts.MaxMergeBytes, math.MaxInt64),
@@ -120,11 +120,9 @@ func Open(dir string, opts Options) (*Store, error) {
 	if opts.SyncDir != nil {
 		s.syncDir = opts.SyncDir
 	}
-	var encErr, decErr error
-	s.encoder, encErr = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
-		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
+	var decErr error
 	s.decoder, decErr = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(4<<30))
-	if err := errors.Join(encErr, decErr, os.MkdirAll(dir, 0o700), os.RemoveAll(s.tmp),
+	if err := errors.Join(decErr, os.MkdirAll(dir, 0o700), os.RemoveAll(s.tmp),
 		wire.SyncDir(dir), wire.SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
