@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 )
@@ -124,16 +125,17 @@ func (s *Store) pickLocalMerge(files []*shardfile.File, floor int64) []*shardfil
 	return shardfile.PickMerge(files, span, s.fileBudget(), func(f *shardfile.File) bool { return !f.Remote() })
 }
 
+func (s *Store) mergeOptions(floor int64, dense bool) segment.MergeOptions {
+	return segment.MergeOptions{Floor: floor, Memory: s.maxMerge, Dense: dense, CompressesPages: s.level() >= level.Grown}
+}
+
 func (sh *Shard) merge(inputs []*shardfile.File, floor int64, dense bool) error {
 	var segments []*segment.Segment
 	for _, f := range inputs {
 		segments = append(segments, f.Segment)
 	}
-	write := segment.Merge
-	if dense {
-		write = segment.MergeDense
-	}
-	path, seg, err := sh.store.spool(func(out io.Writer) error { return write(sh.ctx, out, segments, floor, sh.store.maxMerge) })
+	opts := sh.store.mergeOptions(floor, dense)
+	path, seg, err := sh.store.spool(func(out io.Writer) error { return segment.Merge(sh.ctx, out, segments, opts) })
 	if sh.ctx.Err() != nil && err != nil {
 		return ErrClosed
 	}

@@ -80,7 +80,6 @@ func (d diskForRemote) OpenSegment(path string) (*segment.Segment, error) {
 }
 func (d diskForRemote) Reserve(files []*shardfile.File) (func(), bool) { return d.s.reserve(files) }
 func (d diskForRemote) SpareBytes() int64                              { return d.s.spareBytes() }
-func (d diskForRemote) MergeMemory() int64                             { return d.s.maxMerge }
 func (d diskForRemote) FileBudget() int                                { return d.s.fileBudget() }
 func (d diskForRemote) AllCold(some, files []*shardfile.File) bool     { return d.s.allCold(some, files) }
 func (d diskForRemote) Decompress(packed []byte) ([]byte, error) {
@@ -163,4 +162,8 @@ func (d diskForRemote) Compress(dst, data []byte) []byte {
 	encoder := d.s.encoders.Get().(*zstd.Encoder)
 	defer d.s.encoders.Put(encoder)
 	return encoder.EncodeAll(data, dst)
+}
+
+func (d diskForRemote) MergeOptions(floor int64, dense bool) segment.MergeOptions {
+	return d.s.mergeOptions(floor, dense)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -79,4 +81,30 @@ func TestAQuietShardLetsGoOfTheLabelsOfAnotherShardsRunaway(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, all, 1)
 	require.Equal(t, up, all[0].Labels())
+}
+
+func TestOldCatalogsAreCompressedOnlyOnceTheUpgradeIsFinal(t *testing.T) {
+	sizeAt := func(l level.Level) int64 {
+		s, err := store.Open(t.TempDir(), store.Options{Level: func() level.Level { return l }})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, s.Close()) })
+		sh := storetest.Open(t, s, 0)
+		for file := range int64(4) {
+			sh.Write(func(b *batch.Builder) {
+				for i := range 500 {
+					id := fmt.Sprint(strings.Repeat("/kubepods", 20), file, i)
+					b.Float(b.Define(labels.FromStrings("__name__", "m", "id", id)), file*hourMillis, 1)
+				}
+			})
+			sh.RetireAll()
+			sh.Flush()
+		}
+		require.NoError(t, sh.Compact())
+		require.Equal(t, int64(1), sh.Usage().Files)
+		all, err := sh.Selection(nil, math.MinInt64, math.MaxInt64).Next(nil, math.MaxInt32)
+		require.NoError(t, err)
+		require.Len(t, all, 2000)
+		return sh.Usage().Bytes
+	}
+	require.Less(t, sizeAt(level.Grown), sizeAt(level.Mended)-1000*150)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store/exemplars"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/moves"
@@ -54,6 +55,8 @@ type Options struct {
 	MaxOffloadBytes int64
 	// MaxMergeBytes is the memory that one merge may take for the labels of retired series. With less it reads them more often. 0 is no limit.
 	MaxMergeBytes int64
+	// Level returns the cluster's feature level, which decides the formats that are written. By default it is level.Newest.
+	Level func() level.Level
 	// Waiting, if set, is called when a read begins to wait for the bucket, and done when it goes on.
 	Waiting func() (done func())
 	// SyncDir stands in for wire.SyncDir where the folders of shards are opened and dropped. It is for tests.
@@ -69,6 +72,7 @@ type Store struct {
 	onDamage func(cluster.ShardID, error)
 	syncDir  func(string) error
 	spare    func() int64
+	level    func() level.Level
 	merging  atomic.Int64  // bytes of the files that are being merged
 	expired  atomic.Bool   // see HasExpired
 	mapped   *atomic.Int64 // see MappedBytes
@@ -112,11 +116,15 @@ func Open(dir string, opts Options) (*Store, error) {
 		encoders:    sync.Pool{New: newEncoder},
 		compactions: make(chore, compactors), scrubs: make(chore, 1),
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
-		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64), maxMerge: cmp.Or(opts.MaxMergeBytes, math.MaxInt64),
+		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64), maxMerge: opts.MaxMergeBytes,
 	}
 	s.labelSeed = maphash.MakeSeed()
 	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)
 	s.exemplarBudget = exemplars.NewBudget(opts.MaxExemplarBytes, s.exemplarKeepers)
+	s.level = opts.Level
+	if s.level == nil {
+		s.level = func() level.Level { return level.Newest }
+	}
 	if opts.SyncDir != nil {
 		s.syncDir = opts.SyncDir
 	}

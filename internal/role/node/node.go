@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/bucket/uploader"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/node/serve"
@@ -150,8 +151,8 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxOffloadBytes: p.Memory / 4, MaxMappings: maxMappings(),
-		MaxMergeBytes: p.Memory / 16,
-		Logger:        p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache, Waiting: sched.Process().Lend,
+		MaxMergeBytes: p.Memory / 16, Level: func() level.Level { return levelOf(agent.Map()) },
+		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache, Waiting: sched.Process().Lend,
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})
 	if err != nil {
@@ -175,4 +176,12 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	damage.connect(h.Damaged)
 	p.Defer(bucket.Start(h, p.Server))
 	return h, st, bucket, nil
+}
+
+// levelOf takes a map that may be nil.
+func levelOf(m *cluster.Map) level.Level {
+	if m == nil {
+		return level.Oldest
+	}
+	return m.Level()
 }

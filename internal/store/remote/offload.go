@@ -123,7 +123,7 @@ func (k *Keeper) makeOffer(ctx context.Context, w workspace, inputs []*shardfile
 	var draft *segment.Draft
 	hash := sha256.New()
 	samples, err := w.spool(func(out io.Writer) (err error) {
-		draft, err = segment.MergeForBucket(ctx, io.MultiWriter(out, hash), segments, floor, k.tier.disk.MergeMemory(), dense)
+		draft, err = segment.MergeForBucket(ctx, io.MultiWriter(out, hash), segments, k.tier.disk.MergeOptions(floor, dense))
 		return err
 	})
 	if err != nil {

@@ -49,8 +49,7 @@ type Disk interface {
 	SpareBytes() int64
 	// FileBudget is how many remote files a shard may keep.
 	FileBudget() int
-	// MergeMemory is what segment.Merge may take.
-	MergeMemory() int64
+	MergeOptions(floor int64, dense bool) segment.MergeOptions
 	// AllCold reports whether some of a shard's files are all old enough to be packed densely.
 	AllCold(some, files []*shardfile.File) bool
 

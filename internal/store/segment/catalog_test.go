@@ -74,9 +74,14 @@ func TestAMergedCatalogIsOneOfAllItsInputsSeries(t *testing.T) {
 		for _, e := range want {
 			all = append(all, *e)
 		}
-		memory := []int64{1 << 30, 100_000}[round%2]
-		merged := build(t, func(out io.Writer) error { return Merge(t.Context(), out, inputs, floor, memory) })
+		opts := MergeOptions{Floor: floor, Memory: []int64{0, 100_000}[round%2], CompressesPages: round%3 > 0}
+		inputs = append(inputs, write(t, func(w *Writer) { w.Add(Key{}, &block.Samples{T: []int64{coldAfter + 700}, V: []float64{1}}) }))
+		merged := build(t, func(out io.Writer) error {
+			return Merge(t.Context(), out, inputs, opts)
+		})
 		require.Equal(t, told(t, catalogOf(t, all)), told(t, merged))
+		again := build(t, func(out io.Writer) error { return Merge(t.Context(), out, []*Segment{merged}, MergeOptions{}) })
+		require.Equal(t, told(t, again), told(t, merged))
 
 		lookup := merged.Lookup()
 		for _, e := range all {
@@ -120,7 +125,7 @@ func TestAMergeKeepsToItsMemoryThoughEverySeriesHasALabelOfItsOwn(t *testing.T) 
 		var before, during heapWatcher
 		runtime.GC()
 		_, _ = before.Write(nil)
-		require.NoError(t, Merge(t.Context(), &during, inputs, math.MinInt64, memory))
+		require.NoError(t, Merge(t.Context(), &during, inputs, MergeOptions{Floor: math.MinInt64, Memory: memory}))
 		return during.most - before.most
 	}
 	const tables = 27 * files * perFile

@@ -1,16 +1,18 @@
 package segment
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"runtime"
 
 	"harborline.example/tidemark/internal/yield"
 )
 
-// mergedSource returns the inputs' retired series from floor on, each once. It holds a few pages of each input, and so many bytes
-// of the label index at a time.
-func mergedSource(ctx context.Context, inputs []*Segment, floor, memory int64) (catalogSource, error) {
-	source := catalogSource{addTo: func(d *pageDraft) error { return mergeCatalogs(ctx, d, inputs, floor) }}
+// mergedSource returns the inputs' retired series each once. It holds only a few pages of each input at a time.
+func mergedSource(ctx context.Context, inputs []*Segment, opts MergeOptions) (catalogSource, error) {
+	source := catalogSource{addTo: func(d *pageDraft) error { return mergeCatalogs(ctx, d, inputs, opts.Floor) }}
+	source.coldBefore = math.MinInt64
 	var need int64
 	for _, s := range inputs {
 		rows, err := s.countRows()
@@ -20,8 +22,11 @@ func mergedSource(ctx context.Context, inputs []*Segment, floor, memory int64) (
 		source.rows += rows
 		source.pages += s.pages.len()
 		need += s.labelIndexMemory()
+		if newest := max(s.MaxT, s.Retired.MaxT); opts.CompressesPages && newest > math.MinInt64+coldAfter {
+			source.coldBefore = max(source.coldBefore, newest-coldAfter)
+		}
 	}
-	source.passes = int(1 + need/memory)
+	source.passes = int(1 + need/cmp.Or(opts.Memory, math.MaxInt64))
 	return source, nil
 }
 

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -17,6 +18,8 @@ type catalogSource struct {
 	rows, pages int // at most
 	// passes is how many times to go through them for the label index. Each pass holds its share of the labels' values in memory.
 	passes int
+	// Pages with a series that ended before this time are compressed.
+	coldBefore int64
 	// addTo adds them all. The texts must last until the file is finished.
 	addTo func(*pageDraft) error
 }
@@ -45,7 +48,7 @@ func sourceInOrder(rows int, keyAt func(int) Key, entryAt func(int) Entry) catal
 			pages++
 		}
 	}
-	return catalogSource{rows: rows, pages: pages, passes: 1, addTo: func(d *pageDraft) error {
+	return catalogSource{rows: rows, pages: pages, passes: 1, coldBefore: math.MinInt64, addTo: func(d *pageDraft) error {
 		for i := range rows {
 			d.addEntry(entryAt(i))
 		}
@@ -204,9 +207,10 @@ func (w *Writer) addCatalog(source catalogSource) (sections []byte, _ error) {
 		return nil, nil
 	}
 	var (
-		body  []byte
-		index labelIndexWriter
-		keys  = newKeyIndex(source.rows, source.pages)
+		body, compressed []byte
+		anyCompressed    bool
+		index            labelIndexWriter
+		keys             = newKeyIndex(source.rows, source.pages)
 	)
 	addPage := func(d *pageDraft) {
 		for row, k := range d.keys[:d.rows] {
@@ -214,7 +218,15 @@ func (w *Writer) addCatalog(source catalogSource) (sections []byte, _ error) {
 			keys.add(k, d.serial)
 		}
 		body = d.append(body[:0])
-		w.pages = w.addBody(w.pages, pageKey(d.keys[0].Metric(), d.maxt[d.rows-1], d.serial), body)
+		stored, newest := body, d.maxt[d.rows-1]
+		if d.maxt[0] < source.coldBefore {
+			var isWorthIt bool
+			if compressed, isWorthIt = compressPage(compressed[:0], body); isWorthIt {
+				stored = compressed
+				anyCompressed = true
+			}
+		}
+		w.pages = w.addBody(w.pages, pageKey(d.keys[0].Metric(), newest, d.serial), stored)
 	}
 	for pass := range source.passes {
 		values := newPresences(pass, source.passes)
@@ -233,6 +245,7 @@ func (w *Writer) addCatalog(source catalogSource) (sections []byte, _ error) {
 	if len(w.pages) == 0 { // All had expired.
 		return nil, nil
 	}
-	sections = labelIndexField.AppendBytes(nil, index.finish(w))
+	sections = compressedPagesField.AppendBool(nil, anyCompressed)
+	sections = labelIndexField.AppendBytes(sections, index.finish(w))
 	return keyIndexField.AppendBytes(sections, w.addKeyIndex(keys)), nil
 }

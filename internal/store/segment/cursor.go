@@ -155,10 +155,7 @@ func (c *Cursor) Step(p *Page, visit func()) (err error) {
 	}
 	c.left--
 	defer s.guard(debug.SetPanicOnFault(true), &err)
-	if err := s.pages.verify(i, i); err != nil {
-		return err
-	}
-	body, err := s.body(&s.pages, i)
+	body, err := s.pageBody(i)
 	if err != nil || !mayMatch(body, c.ms) {
 		return err
 	}

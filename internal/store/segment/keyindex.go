@@ -120,10 +120,14 @@ func (s *Segment) countRows() (rows int, _ error) {
 	}
 	for i := range s.pages.len() {
 		body, err := s.body(&s.pages, i)
-		if err != nil || len(body) == 0 {
-			return 0, block.ErrCorrupt
+		if err != nil {
+			return 0, err
 		}
-		rows += int(body[0])
+		n, err := rowsOf(body)
+		if err != nil {
+			return 0, err
+		}
+		rows += n
 	}
 	return rows, nil
 }
@@ -195,10 +199,7 @@ func (l *Lookup) read(page int) error {
 	if page < 0 || page >= l.s.pages.len() {
 		return block.ErrCorrupt
 	}
-	if err := l.s.pages.verify(page, page); err != nil {
-		return err
-	}
-	body, err := l.s.body(&l.s.pages, page)
+	body, err := l.s.pageBody(page)
 	if err == nil {
 		err = l.p.read(body, math.MinInt64, math.MaxInt64)
 	}

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
@@ -124,7 +125,7 @@ func newPresences(share, shares int) *presences {
 
 func (ps *presences) valuesOf(label string) map[string]*presence {
 	if ps.byLabel[label] == nil {
-		ps.byLabel[label] = map[string]*presence{}
+		ps.byLabel[strings.Clone(label)] = map[string]*presence{}
 	}
 	return ps.byLabel[label]
 }
@@ -140,7 +141,7 @@ func (ps *presences) of(values map[string]*presence, value hashedText) *presence
 			ps.spare = make([]presence, 64)
 		}
 		p, ps.spare = &ps.spare[0], ps.spare[1:]
-		values[value.text] = p
+		values[strings.Clone(value.text)] = p // or it would keep the whole of a page that was compressed
 	}
 	return p
 }

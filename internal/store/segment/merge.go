@@ -14,41 +14,39 @@ import (
 	"harborline.example/tidemark/internal/yield"
 )
 
-// Merge writes one segment that holds all of the inputs' samples and retired series from floor on. The newest input comes last.
-// Besides 27 bytes a series, it takes about so much memory for the labels of the retired ones.
-func Merge(ctx context.Context, out io.Writer, inputs []*Segment, floor, memory int64) error {
-	return NewWriter(out).merge(ctx, inputs, floor, memory)
+// MergeOptions says what a merge keeps, and how.
+type MergeOptions struct {
+	Floor int64 // Older samples are dropped, and so are the retired series that have no other.
+	// Memory is about what the labels of retired series may take, and 0 is no limit. A merge also takes 27 bytes a series.
+	Memory int64
+	Dense  bool // as in Segment
+	// CompressesPages needs level.Grown.
+	CompressesPages bool
 }
 
-// MergeDense is Merge into a file that is Dense.
-func MergeDense(ctx context.Context, out io.Writer, inputs []*Segment, floor, memory int64) error {
+// Merge writes one segment that holds the inputs' samples and retired series. The newest input comes last.
+func Merge(ctx context.Context, out io.Writer, inputs []*Segment, opts MergeOptions) error {
 	w := NewWriter(out)
-	w.makeDenseFrom(inputs)
-	return w.merge(ctx, inputs, floor, memory)
-}
-
-func (w *Writer) makeDenseFrom(inputs []*Segment) {
-	w.makeDense(slices.ContainsFunc(inputs, func(s *Segment) bool { return !s.Dense }))
-}
-
-func (w *Writer) merge(ctx context.Context, inputs []*Segment, floor, memory int64) error {
-	retired, err := w.addAll(ctx, inputs, floor, memory)
+	retired, err := w.addAll(ctx, inputs, opts)
 	if err != nil {
 		return err
 	}
 	return w.finish(retired)
 }
 
-// addAll writes the inputs' samples from floor on, and returns their retired series.
-func (w *Writer) addAll(ctx context.Context, inputs []*Segment, floor, memory int64) (retired catalogSource, err error) {
+// addAll writes the inputs' samples, and returns their retired series.
+func (w *Writer) addAll(ctx context.Context, inputs []*Segment, opts MergeOptions) (retired catalogSource, err error) {
+	if opts.Dense {
+		w.makeDense(slices.ContainsFunc(inputs, func(s *Segment) bool { return !s.Dense }))
+	}
 	defer inputs[0].guard(debug.SetPanicOnFault(true), &err)
 	defer runtime.KeepAlive(inputs)
-	if retired, err = mergedSource(ctx, inputs, floor, memory); err != nil {
+	if retired, err = mergedSource(ctx, inputs, opts); err != nil {
 		return catalogSource{}, err
 	}
 	most := slices.MaxFunc(inputs, func(a, b *Segment) int { return a.records.len() - b.records.len() }).records.len()
 	w.Expect(most + most/16 + retired.rows)
-	m := merger{w: w, inputs: inputs, floor: floor, next: make([]int, len(inputs)), records: make([]block.Record, len(inputs))}
+	m := merger{w: w, inputs: inputs, floor: opts.Floor, next: make([]int, len(inputs)), records: make([]block.Record, len(inputs))}
 	return retired, m.mergeSources(ctx)
 }
 

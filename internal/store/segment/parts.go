@@ -52,14 +52,11 @@ type Draft struct {
 	totals  totalsSection
 }
 
-// MergeForBucket is Merge or MergeDense for the samples of a remote file.
-func MergeForBucket(ctx context.Context, out io.Writer, inputs []*Segment, floor, memory int64, dense bool) (*Draft, error) {
+// MergeForBucket is Merge for the samples of a remote file.
+func MergeForBucket(ctx context.Context, out io.Writer, inputs []*Segment, opts MergeOptions) (*Draft, error) {
 	w := NewWriter(out)
 	w.parts = new(partWriter)
-	if dense {
-		w.makeDenseFrom(inputs)
-	}
-	retired, err := w.addAll(ctx, inputs, floor, memory)
+	retired, err := w.addAll(ctx, inputs, opts)
 	if err != nil {
 		return nil, err
 	}

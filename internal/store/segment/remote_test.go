@@ -42,7 +42,7 @@ func TestADamagedStubNeverGivesAWrongAnswer(t *testing.T) {
 		w.Add(k, &block.Samples{T: []int64{int64(i), 100}, V: []float64{1, float64(i)}})
 	}
 	require.NoError(t, w.Finish(nil))
-	draft, err := segment.MergeForBucket(t.Context(), &object, []*segment.Segment{open(local.Bytes())}, math.MinInt64, 1<<30, false)
+	draft, err := segment.MergeForBucket(t.Context(), &object, []*segment.Segment{open(local.Bytes())}, segment.MergeOptions{Floor: math.MinInt64})
 	require.NoError(t, err)
 	require.NoError(t, draft.WriteStub(t.Context(), &stub, open(object.Bytes()), []byte("name")))
 

@@ -157,6 +157,8 @@ func (s *Segment) readSections(sections []byte) error {
 			if !s.records.openFences(s.data, r.Uvarint()) {
 				return block.ErrCorrupt
 			}
+		case compressedPagesField:
+			r.Uvarint()
 		case keyIndexField:
 			if err := s.openKeyIndex(r.Rest()); err != nil {
 				return err

@@ -167,7 +167,7 @@ func FuzzSegment(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, err := range []error{s.Load(k, 0, 9, new(block.Samples)), Merge(t.Context(), io.Discard, []*Segment{s}, math.MinInt64, 1<<30)} {
+		for _, err := range []error{s.Load(k, 0, 9, new(block.Samples)), Merge(t.Context(), io.Discard, []*Segment{s}, MergeOptions{Floor: math.MinInt64})} {
 			if err != nil {
 				require.ErrorIs(t, err, block.ErrCorrupt)
 			}

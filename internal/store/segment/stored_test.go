@@ -26,7 +26,7 @@ func TestStoredTilesStayReadable(t *testing.T) {
 		}
 	})
 	dense := build(t, func(out io.Writer) error {
-		return MergeDense(t.Context(), out, []*Segment{plain}, math.MinInt64, 1<<30)
+		return Merge(t.Context(), out, []*Segment{plain}, MergeOptions{Floor: math.MinInt64, Dense: true})
 	})
 	for path, fresh := range map[string]*Segment{"testdata/plain.seg": plain, "testdata/dense.seg": dense} {
 		if *writeStored {

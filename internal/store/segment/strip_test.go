@@ -194,7 +194,7 @@ func history(t *testing.T, r *rand.Rand) (files []*Segment, models []model, all 
 }
 
 func merge(t *testing.T, floor int64, inputs ...*Segment) *Segment {
-	return build(t, func(out io.Writer) error { return Merge(t.Context(), out, inputs, floor, 1<<30) })
+	return build(t, func(out io.Writer) error { return Merge(t.Context(), out, inputs, MergeOptions{Floor: floor}) })
 }
 
 func TestStripsThroughEveryRewrite(t *testing.T) {
@@ -213,7 +213,7 @@ func TestStripsThroughEveryRewrite(t *testing.T) {
 		if seed%3 == 0 {
 			all.check(t, r, merged)
 			merged = build(t, func(out io.Writer) error {
-				return MergeDense(t.Context(), out, []*Segment{merged}, math.MinInt64, 1<<30)
+				return Merge(t.Context(), out, []*Segment{merged}, MergeOptions{Floor: math.MinInt64, Dense: true})
 			})
 		}
 		require.Equal(t, seed%3 == 0, merged.Dense)
@@ -338,7 +338,7 @@ func TestDamageToAStripNeverGivesOtherSamples(t *testing.T) {
 		if err != nil {
 			continue
 		}
-		require.ErrorIs(t, Merge(t.Context(), io.Discard, []*Segment{s}, math.MinInt64, 1<<30), block.ErrCorrupt, "byte %d", i)
+		require.ErrorIs(t, Merge(t.Context(), io.Discard, []*Segment{s}, MergeOptions{Floor: math.MinInt64}), block.ErrCorrupt, "byte %d", i)
 		for l := range rows.Used.All() {
 			var want, got block.Samples
 			require.NoError(t, whole.Load(rows.Keys[l], 0, math.MaxInt64, &want))
