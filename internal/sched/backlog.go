@@ -24,6 +24,8 @@ type Backlog struct {
 	turn    chan struct{} // held by the request that waits for the pace, so that the others follow a change of rate
 	epoch   time.Time
 	watched atomic.Int64 // until when, since epoch
+
+	reads, waited atomic.Int64 // since the last TakeWaits
 }
 
 // NewBacklog returns the Backlog of a gateway with so many cores.
@@ -43,8 +45,15 @@ func (b *Backlog) NoteRead(class Class, waited time.Duration) {
 	}
 	now := time.Now()
 	b.waits.Observe(waited)
+	b.reads.Add(1)
+	b.waited.Add(int64(waited))
 	b.watched.Store(int64(now.Sub(b.epoch) + watchedFor))
 	b.pace.Judge(now)
+}
+
+// TakeWaits returns how many reads have counted since the last call, and what they waited in all.
+func (b *Backlog) TakeWaits() (reads int64, waited time.Duration) {
+	return b.reads.Swap(0), time.Duration(b.waited.Swap(0))
 }
 
 // Wait returns when so many old samples may be sent, and at the latest after the given time. So the backlog always ends.

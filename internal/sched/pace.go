@@ -80,7 +80,7 @@ func (p *Pace) Judge(now time.Time) {
 	learn := achieved == 0 || limit <= p.cfg.Least
 	slowed := false
 	for _, l := range p.cfg.Watches {
-		slowed = l.slowed(learn) || slowed
+		slowed = l.Slowed(learn) || slowed
 	}
 	switch {
 	case achieved == 0:
@@ -95,20 +95,23 @@ func (p *Pace) Judge(now time.Time) {
 
 // A Latency follows how long one kind of serving takes. The zero value is ready.
 type Latency struct {
-	total, count atomic.Int64 // since the last call of slowed
+	total, count atomic.Int64 // since the last call of Slowed
 	usual        time.Duration
 	periods      int // that have had some work
 }
 
 // Observe counts one piece of work. It is safe for concurrent use.
-func (l *Latency) Observe(took time.Duration) {
+func (l *Latency) Observe(took time.Duration) { l.ObserveAll(1, took) }
+
+// ObserveAll counts several, which took so long together.
+func (l *Latency) ObserveAll(count int64, took time.Duration) {
 	l.total.Add(int64(took))
-	l.count.Add(1)
+	l.count.Add(count)
 }
 
-// slowed reports whether the work since the last call took clearly longer than usual. If learn is set, usual moves a
+// Slowed reports whether the work since the last call took clearly longer than usual. If learn is set, usual moves a
 // twentieth towards it. So usual settles at the median, and one stall hardly changes it.
-func (l *Latency) slowed(learn bool) bool {
+func (l *Latency) Slowed(learn bool) bool {
 	count := l.count.Swap(0)
 	if count == 0 {
 		return false

@@ -65,6 +65,8 @@ type Reports struct {
 	// Steady says that this leader has heard most nodes for longer than a restart takes. Until then the cluster may be starting,
 	// and a node that is down may only be late.
 	Steady bool
+	// MostMoves bounds the shards that move at once, apart from rescues, or is 0. See Throttle.
+	MostMoves int
 	// Turn says which nodes may shed shards for balance this time.
 	Turn Turn
 }

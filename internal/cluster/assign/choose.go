@@ -209,6 +209,9 @@ func (f *fleet) balanceRoles() {
 			for _, n := range f.placed[s] {
 				n.moves++
 			}
+			if sh.Target == nil {
+				f.moves++
+			}
 		}
 	}
 	free := func(s int) bool {
@@ -227,6 +230,7 @@ func (f *fleet) balanceRoles() {
 			for _, s := range l.shards {
 				f.place(s, order)
 				countMove(nodes, nil)
+				f.moves++
 				f.m.Shards[s].Replicas = f.ids(order)
 			}
 		}

@@ -80,6 +80,8 @@ type fleet struct {
 
 	meanHeat, leastHeat int64
 
+	moves, mostMoves int // shards whose replicas or roles are changing, and as in Reports
+
 	canWait bool // the moves that are being chosen save no copy and no full node
 }
 
@@ -87,7 +89,7 @@ func survey(m *cluster.Map, r Reports) *fleet {
 	f := &fleet{
 		m: m, byID: map[cluster.ID]*node{}, teamOf: map[[MaxCopies]int]*team{},
 		weights: make([]int64, len(m.Shards)), sizes: make([]cluster.Size, len(m.Shards)), placed: make([][]*node, len(m.Shards)),
-		heats: make([]int64, len(m.Shards)),
+		heats: make([]int64, len(m.Shards)), mostMoves: r.MostMoves,
 	}
 	f.listNodes(r)
 	f.hinted = m.MayHaveHints()
@@ -116,6 +118,7 @@ func survey(m *cluster.Map, r Reports) *fleet {
 		}
 		f.place(s, f.lookUp(sh.Target))
 		countMove(f.lookUp(sh.Replicas), f.placed[s])
+		f.moves++
 	}
 	f.mean = total * int64(f.copies) / int64(max(f.staying, 1))
 	f.measure(r.Capacities)
@@ -259,7 +262,7 @@ func (f *fleet) busy(n *node) bool {
 	if most > f.bundle { // A bundle that starts just below the bound would overshoot it.
 		most -= most % f.bundle
 	}
-	return n.live && n.moves >= most
+	return n.live && (n.moves >= most || f.isThrottled())
 }
 
 // hasSource reports whether shard s has a copy to move from, on a node that has reported its size.
@@ -305,6 +308,7 @@ func (f *fleet) move(l lot, to []*node) {
 	for _, s := range l.shards {
 		f.place(s, to)
 		countMove(from, to)
+		f.moves++
 		f.m.Shards[s].Target = f.ids(to)
 	}
 }

@@ -206,6 +206,10 @@ type Report struct {
 	Expiring bool `json:"expiring,omitempty"`
 	// SendersLag is the most that the timestamps of a gateway's recent writes were behind its clock.
 	SendersLag time.Duration `json:"senders_lag,omitempty"`
+	// Reads counts a gateway's small reads for rules and established queries since its last report. ReadsWaited is what they took
+	// beyond their nodes' work.
+	Reads       int64         `json:"reads,omitempty"`
+	ReadsWaited time.Duration `json:"reads_waited,omitempty"`
 }
 
 // BeatReply answers a beat.

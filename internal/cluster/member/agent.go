@@ -78,6 +78,8 @@ type Hooks struct {
 	Expiring func() bool
 	// SendersLag returns controlapi.Report.SendersLag.
 	SendersLag func() time.Duration
+	// ReadWaits returns the Reads and ReadsWaited of controlapi.Report.
+	ReadWaits func() (int64, time.Duration)
 	// Troubles returns what an operator should act on, one sentence each. The cluster's status shows them.
 	Troubles func() []string
 	// Notices and Waits return those of controlapi.Report.

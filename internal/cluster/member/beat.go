@@ -266,6 +266,9 @@ func (a *Agent) report(h *heart) *controlapi.Report {
 	if hooks.SendersLag != nil {
 		r.SendersLag = hooks.SendersLag()
 	}
+	if hooks.ReadWaits != nil {
+		r.Reads, r.ReadsWaited = hooks.ReadWaits()
+	}
 	h.reports++
 	return r
 }

@@ -105,7 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
 		return unpublishedGrids(agent.Map(), writer, reader, shards), nil
 	}
-	defer reportDemand(p, agent, table, member.Hooks{Notices: handler.Notices, SendersLag: writer.SendersLag, Moves: moves})()
+	defer reportDemand(p, agent, table, member.Hooks{Notices: handler.Notices, SendersLag: writer.SendersLag, ReadWaits: backlog.TakeWaits, Moves: moves})()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
 	defer stop()

@@ -79,7 +79,7 @@ func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Durat
 		case st.missing+st.joining == 0:
 			h.idle = 0
 			h.idleUp = 0
-		case mb.State == cluster.Down:
+		case mb.State == cluster.Down, proven && s.starting: // A large node takes a minute to open its shards, and is not stuck for that.
 			h.idle += elapsed
 		default:
 			h.idle = h.idle + elapsed

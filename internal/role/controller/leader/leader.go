@@ -76,6 +76,7 @@ type Leader struct {
 	loads     []int64
 	trend     assign.Trend
 	heat      assign.LastingHeat
+	throttle  assign.Throttle
 	forecast  forecast
 	widening  widening
 	hearing   hearing

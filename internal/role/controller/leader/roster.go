@@ -204,6 +204,7 @@ func (l *Leader) assignment(now time.Time, m *cluster.Map) func() {
 	r := l.reports(now, m)
 	l.assignments++
 	r.Turn = assign.Turn{Number: l.assignments, Parts: 1 + len(m.Members)/membersPerTurn}
+	r.MostMoves = l.throttle.MostMoves(now, m.CountLive(cluster.Node), Moves(m))
 	keepEnough(m, r)
 	if len(m.Leaving)+len(r.Lost) > 0 {
 		for _, id := range assign.Unused(m) {

@@ -47,6 +47,7 @@ type session struct {
 	stranded  map[cluster.ShardID]uint32
 	spares    []cluster.ShardID
 	reported  bool  // its spares
+	starting  bool  // it is opening its shards
 	caughtUp  int64 // the most that it has reported
 	advanced  bool  // that has risen since it was last looked at
 
@@ -177,6 +178,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 		s.stranded = r.Stranded
 		s.spares = r.Spares
 		s.reported = !r.Starting
+		s.starting = r.Starting
 		if r.Warm != nil {
 			s.warm = slices.Sorted(slices.Values(*r.Warm))
 		}
@@ -195,6 +197,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 		}
 		s.expiring = r.Expiring
 		s.sendersLag = r.SendersLag
+		l.throttle.NoteReads(r.Reads, r.ReadsWaited)
 		l.noteLoads(r.Loads)
 		l.commits.note(r.Commits)
 	}
