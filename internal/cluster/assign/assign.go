@@ -62,6 +62,8 @@ type Reports struct {
 	JustDown map[cluster.ID]bool
 	// Stuck holds the nodes that get no further with their copies. They keep their replicas, and are given no more.
 	Stuck map[cluster.ID]bool
+	// Unreliable holds the nodes that their peers drop again and again. They give their shards away, as leaving ones do.
+	Unreliable map[cluster.ID]bool
 	// Steady says that this leader has heard most nodes for longer than a restart takes. Until then the cluster may be starting,
 	// and a node that is down may only be late.
 	Steady bool

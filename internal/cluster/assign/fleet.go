@@ -26,7 +26,7 @@ type node struct {
 	down    bool
 	away    bool // as in Reports
 	live    bool // neither down nor lost
-	staying bool // neither lost nor leaving
+	staying bool // neither lost, unreliable nor leaving
 	stuck   bool
 	serving bool // it answers queries
 
@@ -141,7 +141,7 @@ func (f *fleet) listNodes(r Reports) {
 		n.serving = reads >= leastServing
 		n.down = mb.State == cluster.Down
 		n.live = !n.down && !r.Lost[mb.ID]
-		n.staying = !r.Lost[mb.ID] && !slices.Contains(f.m.Leaving, mb.ID)
+		n.staying = !r.Lost[mb.ID] && !r.Unreliable[mb.ID] && !slices.Contains(f.m.Leaving, mb.ID)
 		turn[n] = int64(sizes[zone])
 		if n.staying {
 			sizes[zone]++

@@ -35,7 +35,7 @@ const (
 
 // runUpkeep keeps the log short and the retention floor moving.
 func (h *Host) runUpkeep() {
-	var behind int
+	var behind lag
 	for reportAt := h.now() + reportEvery; pulse.Sleep(h.ctx, pulse.Until(min(time.Second, h.cfg.CheckpointEvery/4))); {
 		if h.now() >= reportAt {
 			reportAt, behind = h.now()+reportEvery, h.reportBehind(behind)
@@ -56,13 +56,24 @@ func (h *Host) runUpkeep() {
 	}
 }
 
-// reportBehind warns if the shards that are catching up have not become fewer, and returns their number.
-func (h *Host) reportBehind(before int) (behind int) {
-	h.step(func(n *replica.Node) { behind = n.Census().CatchingUp })
-	if before > 0 && behind >= before {
-		h.cfg.Logger.Warn("shards are not catching up: they need a controller, and a member that is whole or two that kept their disks", "shards", behind)
+// lag is how many shards were catching up at some time, and CaughtUp then.
+type lag struct {
+	shards   int
+	caughtUp int64
+}
+
+// reportBehind warns if the shards that are catching up have not become fewer.
+func (h *Host) reportBehind(before lag) (now lag) {
+	h.step(func(n *replica.Node) { now.shards = n.Census().CatchingUp })
+	now.caughtUp = h.CaughtUp()
+	switch {
+	case before.shards == 0 || now.shards < before.shards:
+	case now.caughtUp > before.caughtUp:
+		h.cfg.Logger.Warn("shards are slow to catch up: much is left to copy, or this node's cores or disk barely keep up with the writes", "shards", now.shards)
+	default:
+		h.cfg.Logger.Warn("shards are not catching up: they need a controller, and a member that is whole or two that kept their disks", "shards", now.shards)
 	}
-	return behind
+	return now
 }
 
 // checkpointDue reports whether a shard's instant in the period has come, its backlog has reached a share of the limit, or it

@@ -14,6 +14,7 @@ import (
 
 // catchUp follows our own backlog.
 type catchUp struct {
+	entries  uint64 // that it has
 	behind   bool
 	least    uint64        // the fewest entries that it has had since a stream last began
 	gainedAt time.Duration // on Node.awake
@@ -38,6 +39,7 @@ func (s *shard) missed() uint64 {
 // noteStream follows the start of a stream, which may add to the backlog.
 func (n *Node) noteStream(s *shard) {
 	if s.missed() > 0 {
+		n.catchUp.entries += s.missed()
 		n.catchUp.least = math.MaxUint64
 		n.catchUp.gainedAt = n.awake
 		n.setBehind(true)
@@ -51,6 +53,7 @@ func (n *Node) measureBacklog() {
 		backlog += s.missed()
 	}
 	c := &n.catchUp
+	c.entries = backlog
 	if backlog == 0 || backlog < c.least {
 		c.least = backlog
 		c.gainedAt = n.awake
@@ -99,7 +102,7 @@ func (n *Node) isNextToLead(s *shard) bool {
 	if s.view.Primary == n.id || !s.applied {
 		return false
 	}
-	if len(s.wanted) > 0 && s.wanted[0] == n.id && !n.catchUp.behind && (s.trusted || s.pull.streaming) {
+	if len(s.wanted) > 0 && s.wanted[0] == n.id && n.catchUp.entries == 0 && (s.trusted || s.pull.streaming) {
 		return true
 	}
 	isGoing := func(l *link) bool { return n.quiet(l.peer) || l.peer.unfit }

@@ -18,6 +18,37 @@ const (
 	provenAfter = 10 * time.Second
 )
 
+// A node whose machine is starved rejoins its shards and is dropped again, and each drop holds up their writes. If that has gone on
+// for Config.RebuildAfter, with no pause of relapseWithin, it gives its shards away, and gets none for unreliableFor.
+const (
+	relapseWithin, unreliableFor = 2 * time.Minute, 10 * time.Minute
+	// If more than one node in so many is like that, the cluster is overloaded or small, and the copies would make it worse.
+	nodesPerUnreliable = 10
+)
+
+// relapses follows the drops of one process.
+type relapses struct {
+	first, last     time.Time // of the latest run of them
+	unreliableUntil time.Time
+}
+
+func (r *relapses) note(now time.Time, tooLong time.Duration) {
+	if now.Sub(r.last) > relapseWithin {
+		r.first = now
+	}
+	r.last = now
+	if now.Sub(r.first) > max(tooLong, relapseWithin) {
+		r.unreliableUntil = now.Add(unreliableFor)
+	}
+}
+
+func (r *relapses) trouble(now time.Time, mb cluster.Member) []string {
+	if !now.Before(r.unreliableUntil) || mb.State == cluster.Down {
+		return nil
+	}
+	return []string{"its peers have had to drop it again and again, since it stalls or cannot keep up; check its machine's cores and its disk"}
+}
+
 // standing is what the map says of one node's work.
 type standing struct {
 	inSync  int
@@ -32,6 +63,7 @@ type headway struct {
 	idle    time.Duration // for which it has been behind and got no further
 	idleUp  time.Duration // the part of that for which it was up
 	stuckAt time.Time     // when that was last over stuckAfter
+	drops   relapses
 }
 
 // feeds reports whether a shard can bring a node up to date. It cannot while it commits nothing, and that is no fault of the node.
@@ -73,9 +105,15 @@ func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Durat
 	for _, mb := range m.WithRole(cluster.Node) {
 		h, st, s := l.headways[mb.ID], standings[mb.ID], l.sessions[mb.ID]
 		proven := s.fresh(now) && s.heard.Sub(s.first) >= provenAfter
+		if blind || (s != nil && s.first.After(h.drops.last)) {
+			h.drops = relapses{}
+		}
+		if proven && st.inSync < h.inSync && st.missing > h.missing {
+			h.drops.note(now, l.cfg.RebuildAfter)
+		}
 		switch {
 		case blind, st.inSync > h.inSync, proven && s.advanced:
-			h = headway{}
+			h = headway{drops: h.drops}
 		case st.missing+st.joining == 0:
 			h.idle = 0
 			h.idleUp = 0
@@ -99,13 +137,21 @@ func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Durat
 	l.headways = next
 }
 
-// reportHeadway adds the nodes that are stuck, and those that have done so little for so long that they are as good as lost.
-func (l *Leader) reportHeadway(r *assign.Reports) {
+// reportHeadway adds the nodes that are stuck, those that have done so little for so long that they are as good as lost,
+// and the unreliable ones.
+func (l *Leader) reportHeadway(now time.Time, r *assign.Reports) {
+	r.Unreliable = map[cluster.ID]bool{}
 	for id, h := range l.headways {
 		r.Stuck[id] = !h.stuckAt.IsZero()
 		if 2*h.missing > h.due && h.idle > max(l.cfg.RebuildAfter, provenAfter) {
 			r.Away[id], r.Lost[id] = true, true
 		}
+		if now.Before(h.drops.unreliableUntil) {
+			r.Unreliable[id] = true
+		}
+	}
+	if len(r.Unreliable)*nodesPerUnreliable > len(l.headways) {
+		clear(r.Unreliable)
 	}
 }
 

@@ -22,6 +22,7 @@ type fleet struct {
 	useless  map[cluster.ID]bool
 	caughtUp int64 // what the useless ones report
 	boots    uint64
+	starting bool
 	disk     int64 // of each node, where a shard takes 100; unlimited if 0
 }
 
@@ -31,6 +32,7 @@ func newFleet(t *testing.T, nodes, zones int) *fleet {
 		b.Report = (&controlapi.Report{Full: true, AllWarm: true, Capacity: f.capacity(b.ID)})
 		if f.useless[b.ID] {
 			b.Report.CaughtUp, b.Boot = f.caughtUp, f.boots
+			b.Report.Starting = f.starting
 		}
 		if zones > 0 {
 			b.Member.Zone = fmt.Sprint(slices.Index(f.ids, b.ID) % zones)
@@ -96,6 +98,41 @@ func TestANodeThatIsGettingFurtherIsGivenTime(t *testing.T) {
 		require.False(t, f.rebuilding("n0000"))
 		require.Empty(t, f.troubles("n0000"))
 	}
+}
+
+func TestANodeThatIsOpeningItsShardsIsNotStuck(t *testing.T) {
+	f := newFleet(t, 4, 0)
+	f.useless["n0000"], f.starting = true, true
+	f.pass(rebuildAfter - 5*time.Second)
+	require.Empty(t, f.troubles("n0000"))
+	f.pass(time.Minute)
+	require.True(t, f.whole(), "but one that never ends is rebuilt")
+}
+
+func TestANodeThatIsDroppedAgainAndAgainGivesItsShardsAway(t *testing.T) {
+	flap := func(f *fleet, times int) {
+		for range times {
+			f.useless["n0000"] = true
+			f.pass(20 * time.Second)
+			delete(f.useless, "n0000")
+			f.pass(20 * time.Second)
+		}
+	}
+	f := newFleet(t, 12, 3)
+	flap(f, 3)
+	require.True(t, f.holds("n0000"))
+	require.Empty(t, f.troubles("n0000"))
+	flap(f, 5)
+	require.False(t, f.holds("n0000"))
+	require.True(t, f.whole())
+	require.Contains(t, f.troubles("n0000")[0], "again and again")
+	f.pass(11 * time.Minute)
+	require.True(t, f.holds("n0000"), "it is tried again")
+
+	small := newFleet(t, 6, 3)
+	flap(small, 6)
+	require.Zero(t, leader.Moves(small.log.Map))
+	require.True(t, small.holds("n0000"))
 }
 
 func TestANewNodeThatCopiesNothingHoldsUpNoRebuild(t *testing.T) {

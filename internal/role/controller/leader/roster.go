@@ -276,7 +276,7 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 		}
 	}
 	r.Steady = min(now.Sub(l.began), now.Sub(l.mostDownAt)) > awayAfter
-	l.reportHeadway(&r)
+	l.reportHeadway(now, &r)
 	if mostDown(m) {
 		clear(r.Lost)
 	}

@@ -42,9 +42,10 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 			mb.Notices = s.notices
 			st.Waits = append(st.Waits, s.waits...)
 		}
-		noHeadway := l.headways[mb.ID].trouble(mb.Member)
+		headway := l.headways[mb.ID]
+		noHeadway := headway.trouble(mb.Member)
 		mb.Stuck = noHeadway != nil
-		mb.Troubles = slices.Concat(mb.Troubles, noHeadway)
+		mb.Troubles = slices.Concat(mb.Troubles, noHeadway, headway.drops.trouble(now, mb.Member))
 		if k := l.knocks[mb.ID]; l.knocking(mb.ID) && k.refusal != nil {
 			mb.Troubles = append(mb.Troubles, "a new process has asked to take its place: "+k.refusal.Error())
 		}
