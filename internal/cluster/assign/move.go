@@ -36,6 +36,21 @@ func canWait(m *cluster.Map, s *cluster.Shard, r Reports) bool {
 	return !m.Live(n) && !r.Lost[n] && !m.Members[n].WrittenOff && !slices.Contains(m.Leaving, n)
 }
 
+// awaitsItsZone reports whether a rescue's joiner must go on standing in for a replica that may yet return, since it is of another zone
+// that has a copy. A node at 88% of its limit would never be given the shard back, and the shard would stay in two zones.
+func awaitsItsZone(m *cluster.Map, s *cluster.Shard, replaced cluster.ID, r Reports) bool {
+	isGivenUp := func(n cluster.ID) bool {
+		return r.Lost[n] || r.Stuck[n] || m.Members[n].WrittenOff || slices.Contains(m.Leaving, n)
+	}
+	if !s.Rebuilding || slices.ContainsFunc(settled(s), isGivenUp) {
+		return false
+	}
+	zone := m.Members[s.Joining].Zone
+	sharesZone := func(n cluster.ID) bool { return zone != "" && m.Members[n].Zone == zone }
+	losesZone := !sharesZone(replaced) && slices.ContainsFunc(settled(s), sharesZone)
+	return losesZone && slices.ContainsFunc(settled(s), m.Live) // With only the joiner up, the move must make way for another rescue.
+}
+
 // finishStep lets the joining replica take its place once it is ready, and calls off a move to a node that has gone or is stuck.
 // It also calls off a rebuild whose lost node is back in sync, which would only be refilled for balance afterwards.
 func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
@@ -61,6 +76,7 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	switch slot := slices.Index(s.Target, s.Joining); {
 	case slot >= len(have):
 		s.Joining = ""
+	case awaitsItsZone(m, s, have[slot], r):
 	case lost >= 0 && m.Live(have[slot]) && !joinerIsWarm(s, id, r):
 		s.Replicas = slices.Clone(have)
 		s.Replicas[lost], s.Target, s.Joining, s.Rebuilding = s.Joining, nil, "", false
