@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -20,6 +21,9 @@ import (
 
 // switchPause is how long a write waits before it asks again whether a switch is over.
 const switchPause = 20 * time.Millisecond
+
+// switchTimeout replaces Config.Timeout for a write that meets a switch. It is still under Prometheus' timeout of 30 s.
+const switchTimeout = widen.LongestFreeze + 4*time.Second
 
 // redirects is what the shards of one exchange have said about moves.
 type redirects struct {
@@ -70,8 +74,20 @@ func (r *Request) followMoves() {
 	before := r.layout
 	r.layout = before.Learn(heard.grids)
 	if r.layout == before {
+		r.outwaitSwitch()
 		pulse.Sleep(r.w.ctx, switchPause)
 	}
+}
+
+// outwaitSwitch puts the deadline off, once, so that the longest switch fails no write.
+func (r *Request) outwaitSwitch() {
+	if r.metSwitch {
+		return
+	}
+	r.metSwitch = true
+	more := max(switchTimeout-r.w.cfg.Timeout, 0)
+	r.deadline = r.deadline.Add(more)
+	r.arriving += more
 }
 
 // takeUnlike takes out the parts that need a round of their own. An entry pins one version of a metric, so that is those

@@ -159,6 +159,17 @@ func TestAWriteWaitsOutASwitchAndFollowsItOnce(t *testing.T) {
 	})
 }
 
+func TestNoWriteFailsForTheLongestSwitch(t *testing.T) {
+	simulateMoves(t, func(t *testing.T, c *mover, w *route.Writer) {
+		series := span(0, 20)
+		require.NoError(t, write(w, 1, series))
+		c.move(widen.LongestFreeze+time.Second, 5, 6, 7)
+		require.NoError(t, write(w, 2, series))
+		c.move(time.Hour, 8, 9)
+		require.Less(t, took(func() { require.Error(t, write(w, 3, series)) }), 30*time.Second, "its sender hears of a switch that hangs")
+	})
+}
+
 // Both grids have the same shards, so a pin that one request lent to another would put series on the wrong one.
 func TestRequestsOfDifferentGridsShareNoEntry(t *testing.T) {
 	simulateMoves(t, func(t *testing.T, c *mover, w *route.Writer) {
