@@ -1,0 +1,76 @@
+# A node rejoins once, when it has caught up
+
+## The problem
+
+In [the run on six machines](where-the-time-goes.md#the-third-question), two nodes returned after a minute. One was whole 55 s after it had started. The other was dropped from some shards six times, senders
+fell 18 s behind for four minutes, and then 49 shards moved to its neighbour. Nobody had traced why.
+
+## The trace
+
+This is from the slower node's counters, every 15 s. Other guests took 25 to 38% of its cores.
+
+| seen | cause |
+|---|---|
+| For 100 s it received 12 to 18 MB/s, about what it gets when it is whole, with only 2.6 to 4.8 cores in use | A primary filled each 2 MB of fetches from the first shard in its list, and a shard is applied on one core. So a window of 4 MB fed two to four cores, and each batch waited for its slowest shard |
+| It made 2 to 5 batches a second, from a usual 130 | Likewise |
+| Its first drop came 26 s after it began to listen | After 15 s a primary began to wait for any shard that had been sent everything, though the node still had its whole backlog. Writes then queued behind that, and the node was dropped for being slow |
+| A survivor took a core for 15 s to warm summaries, before the node listened at all | A node that had been up for 30 s with no progress was *stuck*, and opening its shards did not count |
+| 13 s passed between its replay and its listening | It counted 55 million series on one core. The log's next line is about saved summaries, and **I first blamed those** |
+| It recalled 43 million keys in order to lead 20 million | The first recall ran at its start, beside the catching up, and was too old by the time that it led |
+| Its log grew from 2.6 to 3.9 GB, and the moves began and ended with that | Inferred, since the controller does not log why it moves a shard: its disk passed 95%, in which the log counts twice. A shard that is sent nothing hears of no commit, so it cannot checkpoint |
+
+My first two guesses for the moves were balance, and a node that had passed for lost. Its load was 105% of the mean, and each rejoining had reset the count toward lost.
+
+## The rule
+
+**A node that is gaining on a backlog joins no view that can do without it, and a node with any backlog is given no shard to lead.** The learner judges that, since only it sees all of its primaries.
+
+| option | |
+|---|---|
+| A longer wait than 15 s | Not built. Any time is too short for some node. |
+| Never wait for a node with a backlog | Not built. One large shard that cannot be caught up would keep all the others at two copies. |
+| Each primary judges the gain | Not built. One that has sent everything sees no gain while another's backlog is applied. |
+| **The learner counts the committed entries that it lacks, and says *behind* while that keeps reaching new lows** | Kept. After 15 s with none, its shards may join one by one. |
+
+The simulation did not show the bug at first. Its entries are so small that a whole backlog fits the window, and arrives as one batch. With a window of about a second of writes, as a large node has, it did.
+These are 20 shards and 40 s away, over two seeds. Both builds still had one batch for all shards.
+
+| the writes take, of the node's time | drops, before | now | slowest write, s, before | now | whole after, s, before and now |
+|---|---|---|---|---|---|
+| 40% | 17 | 0 | 1.6 to 1.8 | 0.13 | 28, 27 |
+| 60% | 10 to 11 | 0 | 2.7 to 3.6 | 0.19 | 62, 61 |
+| 70% | 9 to 10 | 0 | 3.3 to 4.2 | 0.22 | 96, 95 |
+
+So joining early had not even made the node whole sooner.
+
+Fetches now take 64 KiB of each of many shards, the furthest behind first. Entries that have committed without a node are applied in turns, in the class `catch_up`. The class `repair` would not do: it rests
+whenever other threads want the core, and those include the node's own merges. In a restart of everything, it had stretched one zone's replay from 20 s to up to 74.
+
+The new frames changed the simulation's draws, and `TestCopiesThatOutlastTheLogConverge` then missed its 150 s by two. The cause was real: a node paused for a second after each copy, even a good one, which made the next longer.
+Without the pause its 20 seeds take 108 to 130 s, from 120 to 152.
+
+## Keys
+
+When a zone was killed, no read waited for a dead node: the gateways counted no retry, and 88 hedges. The panels' p99 of 0.4 s fits the recall of keys instead, which ran 64 goroutines outside the scheduler on eight cores.
+
+A recall now takes turns. The next backup begins it when its primary has been silent for a second, so it runs while the lease lapses. And a shard is handed back only to a node that says that it has its table.
+A false alarm costs one recall in the class `repair`, and the table's memory for two minutes.
+
+## A node that stays slow
+
+Among 72 machines, one lost 30 to 45% of its cores to other guests. For nine minutes it rejoined a few shards and was dropped again, about every 30 s, and each rejoining counted as headway.
+Now drops that go on for `--rebuild-after` make it give its shards away, as a leaving node does. That holds for at most one node in ten: on six nodes the copies would cost more than the drops.
+
+I also tried to hand no shard to a node for 30 s after a stall. Four tests rightly want a node to lead again soon after a single stall, so that went.
+
+## A shard that stayed in two zones
+
+[A tester saw that once](keys-checked.md), on four nodes near their series limit. The simulation of assignment shows it at 88%, and not at 80. With two nodes down, a rescue put a copy in a zone that had one, in the place of a node
+that was only down. No copy goes to a node over 85%, so that node never got its shard back.
+
+| option | |
+|---|---|
+| Let a copy that brings a zone fill a node to 90% | Built. Five tests rightly failed, such as that the last node of a zone is not filled. It also does nothing at 92%. |
+| **Such a rescue only stands in, until a replica is given up** | Kept. When the nodes return it is called off, and nothing is copied back. |
+
+## Moves follow the queries' waits
