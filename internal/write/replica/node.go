@@ -29,6 +29,7 @@ const (
 	transferTimeout = 12 * time.Second        // the same, while a member is still taking in a large frame
 	keepsUpWithin   = 3 * TickEvery           // that a peer may take over entries without counting as pressed
 	replayFor       = 15 * time.Second        // that a learner which gains nothing on its backlog is left out of commits
+	prepareFor      = 3 * time.Second         // that a stopping primary leads on while its successor prepares
 	copyRetry       = time.Second
 	goneAfter       = 10 * time.Second // without a frame from a peer that the map has down, until it gets fewer heartbeats
 	goneBeatEvery   = 5 * time.Second

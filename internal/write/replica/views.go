@@ -376,6 +376,10 @@ func (n *Node) takeOver(s *shard) (change, bool) {
 	if p != nil && n.yields(p) {
 		return c, false
 	}
+	// A primary that is stopping still takes writes, which would wait for us to prepare.
+	if !failed && p.peer.presence.leaving && !n.env.Prepared(s.id) && n.awake-s.troubleSince < prepareFor {
+		return c, false
+	}
 	if ids := (cluster.IDs{s.view.Primary}); p != nil && (!n.whole(p) || n.excused(p)) && n.mayDrop(s, ids) && n.othersAware(s, ids) {
 		c.drop = ids
 	}

@@ -104,6 +104,18 @@ func TestAShardIsHandedBackOnlyOnceItsPrimaryIsPrepared(t *testing.T) {
 	})
 }
 
+func TestAStoppingPrimaryLeadsUntilItsSuccessorIsPrepared(t *testing.T) {
+	play(t, func(s scene) {
+		s.b.perPrepare, s.c.perPrepare = 2*time.Second, 2*time.Second
+		s.a.proc.core.Leave()
+		s.must(s.write(0, time.Second), "writes go on")
+		s.await("a has handed over", s.a.proc.core.HandedOver)
+		s.await("b leads", func() bool { return s.view(0).Primary == "b" })
+		s.must(s.b.proc.Prepared(0), "b is prepared")
+		s.a.kill(false)
+	})
+}
+
 func TestABackupPreparesWhileADeadPrimarysLeaseLapses(t *testing.T) {
 	play(t, func(s scene) {
 		s.b.perPrepare = time.Second
