@@ -74,3 +74,14 @@ that was only down. No copy goes to a node over 85%, so that node never got its 
 | **Such a rescue only stands in, until a replica is given up** | Kept. When the nodes return it is called off, and nothing is copied back. |
 
 ## Moves follow the queries' waits
+
+After a restart of everything, moves for balance began on cores that were still full, and copied up to two shards a second for over two minutes. Copies are paced by their bytes, but a small shard's move is all
+syncs, views, maps and warm-up. [A fixed bound](hot-teams.md) of 12 for each node had not kept a doubling within three times the normal p99.
+
+| signal | |
+|---|---|
+| A node's own waits for its cores | Not built. They miss other processes on its machine, and the gateways, which decode every map. |
+| No move for some minutes after a restart | Not built. A new leader cannot tell a restart, and a doubling needs pacing too. |
+| **The gateways' waits for rules and established queries** | Kept. They already pace a sender's backlog. The leader raises and cuts the number of moves as TCP does its window. |
+
+An overload that lasts becomes the usual within minutes, so the moves to new nodes that would cure it do get under way.
