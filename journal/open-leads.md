@@ -4,7 +4,6 @@ Models that tested the fixes left these. None has a test yet.
 
 | lead | evidence |
 |---|---|
-| A shard may stay in two zones after overlapping faults. | [Once, on four nodes near their series limit](keys-checked.md): its third copy was not in sync 90 s after the last fault. |
 | A deletion may give 503 to writes of other series, which the manual rules out. | [8 of 5,300 writes](keys-checked.md), on overloaded nodes. |
 | Three nodes may refuse wide queries that 0.5.0 answers. | [12 of 72 got 422, against 2](retiring-takes-memory.md), in one run each. On one node both refused the same. |
 | A run of the tests of internal/read/node/summary failed, and its kept output names no test. | One of five. 36 later runs passed. |
@@ -20,7 +19,7 @@ Models that tested the fixes left these. None has a test yet.
 | At level 2, a rule may record a value from before its sender's backlog, after a second outage. | [2 of 28 runs in one batch](bugs/turn-passes-unsent.md#still-open), on saturated cores. |
 | While 0.5.0 and its successor run together, a later text may evaluate a few seconds before its edit, even though the group had an owner. | 1 of 17 runs, just after an outage. Which release evaluated it is not known. |
 
-Four leads about rules have been followed:
+A shard that stayed in two zones [has been explained and mended](rejoining.md#a-shard-that-stayed-in-two-zones). Four leads about rules have been followed:
 
 | lead | outcome |
 |---|---|

@@ -79,7 +79,7 @@ The run ended eight minutes after the nodes were back, and not ten.
 | with 2,000 queries a second | **25.5 cores**; 91 GB anonymous and 45 of mapped files | 2 cores, 25 GB | a panel: 22 to 27 ms, and 81 to 166 at p99. A rule's p99: 61 to 140. A write's: 230 to 320 | 47% computing, disk 15% | Over the whole run, a mean panel spent 10.5 ms working on a node, 1.3 waiting for its cores, 11.5 in the network and 15.5 outside the gateway's handler |
 | a zone is killed | a write's p99 was 5.2 s in that minute, and a panel's 0.41 | 3 s | | | The lease, and then the keys |
 | its nodes start, with 49 and 55 million series | 56 s | 11 s | 45 and 56 s | | 2.2 and 2.6 GB of log took 35 and 43 s, and saved summaries 9 and 13 |
-| they rejoin | senders fell up to 18 s behind, on and off for four minutes; a panel's p99 reached 0.65 s | 0 | | | One was dropped from some shards six times, and then 49 shards moved to the other. The cause was not traced |
+| they rejoin | senders fell up to 18 s behind, on and off for four minutes; a panel's p99 reached 0.65 s | 0 | | | One was dropped from some shards six times, and then 49 shards moved to the other. [The cause](rejoining.md) was traced later |
 
 ## What stands in the way
 
