@@ -175,6 +175,16 @@ func MayDefine(entry []byte) bool {
 	return len(entry) > 2 && entry[1] != kindNews && entry[1] != kindFloats && entry[2] != 0
 }
 
+// IsPlainFloats reports whether entry, which has been checked, has packed floats of known series and nothing else.
+func IsPlainFloats(entry []byte) bool {
+	r := wire.NewReader(entry)
+	if kind, _, _ := readKind(r); kind != kindFloats {
+		return false
+	}
+	r.Bytes()
+	return r.Done() == nil
+}
+
 // PrimaryOnly reports whether entry is of a kind that no gateway may send.
 func PrimaryOnly(entry []byte) bool {
 	return len(entry) >= 2 && (entry[1] == kindSweep || entry[1] == kindUpkeep || entry[1] == kindStamped)

@@ -82,9 +82,9 @@ func (a *applier) begin(tasks []replica.Task) {
 	for i := range tasks {
 		t := &tasks[i]
 		j := job{slot: h.slots.get(t.Shard), work: a.begun, weight: weigh(t.Entries)}
-		if isFirst, ok := h.maybeDefer(j.slot, t, now); ok {
-			if isFirst {
-				a.pushLocked(&a.deferred, j)
+		if due, ok := h.maybeDefer(j.slot, t, now); ok {
+			if due > 0 {
+				a.pushLocked(&a.deferred, job{slot: j.slot, weight: due})
 			}
 			continue
 		}
@@ -99,6 +99,14 @@ func (a *applier) begin(tasks []replica.Task) {
 			a.pushLocked(&a.awaited, j)
 		}
 	}
+	a.hireLocked(a.wantedLocked())
+}
+
+// catchUpSoon has a worker apply a slot's deferred entries.
+func (a *applier) catchUpSoon(s *slot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.pushLocked(&a.deferred, job{slot: s, weight: s.deferred.weight.Load()})
 	a.hireLocked(a.wantedLocked())
 }
 

@@ -19,9 +19,16 @@ import (
 // Past any of these bounds a backup acknowledges only what it has applied. They bound what a read can have to apply, and they slow
 // the writes to the pace of a backup that cannot keep up.
 const (
-	maxDeferredOfShard = 256 << 10 // bytes: about 15 ms of applying
-	maxDeferredOfNode  = 8 << 20
-	maxDeferredAge     = 2 * time.Second
+	maxDeferredOfShard = 1 << 20 // bytes: about 40 ms of applying
+	maxDeferredOfNode  = 24 << 20
+	maxDeferredAge     = 4 * time.Second
+)
+
+// A sender's queues bring the series of one strip in a dozen requests, half a second apart. A copy that applies each as it comes
+// fetches the strip from memory a dozen times. So a backup that nobody reads lets plain samples rest, and applies a second's at once.
+const (
+	restFor     = time.Second
+	unreadAfter = 15 * time.Second
 )
 
 // deferred is the entries that a slot's copy has yet to apply, although they may have been acknowledged.
@@ -30,12 +37,14 @@ type deferred struct {
 	weight   atomic.Int64
 	applying sync.Mutex      // held by the shard's writer; taken before mu
 	spare    []replica.Entry // under applying
+	readAt   atomic.Int64    // about when the copy was last read, as a time.Duration
 	failed   atomic.Uint32   // slot.copies after a failure that the protocol has not heard of, or 0
 
 	mu      sync.Mutex
 	entries []replica.Entry  // that nobody has begun to apply
 	since   time.Duration    // when weight was last 0, or the entries that are being applied came
 	first   time.Duration    // when the first of entries came
+	isDue   bool             // a worker has been asked for entries
 	shard   *store.Shard     // that they are for
 	after   cluster.Position // that they follow
 }
@@ -45,14 +54,14 @@ func (d *deferred) takeFailure(copies uint32) bool {
 	return d.failed.Load() != 0 && d.failed.Swap(0) == copies
 }
 
-// maybeDefer takes over a task's entries if the bounds allow that. isFirst says that no worker has been asked for the slot yet.
-func (h *Host) maybeDefer(s *slot, t *replica.Task, now time.Duration) (isFirst, ok bool) {
+// maybeDefer takes over a task's entries if the bounds allow that. due is the weight that a worker should now apply, or 0.
+func (h *Host) maybeDefer(s *slot, t *replica.Task, now time.Duration) (due int64, ok bool) {
 	d, sh, weight := &s.deferred, s.held.Load(), weigh(t.Entries)
 	if !t.MayDefer || sh == nil || len(t.Entries) == 0 {
-		return false, false
+		return 0, false
 	}
 	if slices.ContainsFunc(t.Entries, isLong) || h.deferredWeight.Load()+weight > maxDeferredOfNode {
-		return false, false
+		return 0, false
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -62,17 +71,58 @@ func (h *Host) maybeDefer(s *slot, t *replica.Task, now time.Duration) (isFirst,
 		d.shard = sh
 	}
 	if before+weight > maxDeferredOfShard || now-d.since > maxDeferredAge || d.shard != sh {
-		return false, false
+		return 0, false
 	}
-	isFirst = len(d.entries) == 0
-	if isFirst {
+	if len(d.entries) == 0 {
 		d.first = now
 		d.after = t.After
+		d.isDue = false
 	}
 	d.entries = append(d.entries, t.Entries...)
-	d.weight.Add(weight)
-	h.deferredWeight.Add(weight)
-	return isFirst, true
+	total, ofNode := d.weight.Add(weight), h.deferredWeight.Add(weight)
+	hasRoom := total < maxDeferredOfShard/2 && ofNode < maxDeferredOfNode/2
+	if d.isDue || (hasRoom && s.mayRest(now) && !slices.ContainsFunc(t.Entries, isMoreThanFloats)) {
+		return 0, true
+	}
+	d.isDue = true
+	return total, true
+}
+
+// mayRest reports whether the deferred entries can wait for more. Shards differ in the instant at which that ends. It needs deferred.mu.
+func (s *slot) mayRest(now time.Duration) bool {
+	d := &s.deferred
+	if readAt := time.Duration(d.readAt.Load()); readAt != 0 && now-readAt < unreadAfter {
+		return false
+	}
+	offset := time.Duration(uint64(uint32(s.id)*golden) * uint64(restFor) >> 32)
+	return (now+offset)/restFor == (d.first+offset)/restFor
+}
+
+func isMoreThanFloats(e replica.Entry) bool { return !batch.IsPlainFloats(e.Data) }
+
+// noteRead has the slot's entries applied as they come, so that its next reads find little to do.
+func (d *deferred) noteRead(now time.Duration) {
+	if now-time.Duration(d.readAt.Load()) > time.Second { // Reads on all cores would contend for the line.
+		d.readAt.Store(int64(now))
+	}
+}
+
+// applyRested belongs to the upkeep loop. It ends the rest of the shards that have had no further entry.
+func (h *Host) applyRested() {
+	now := h.now()
+	for _, s := range h.slots.all() {
+		d := &s.deferred
+		if d.weight.Load() == 0 {
+			continue
+		}
+		d.mu.Lock()
+		isDue := len(d.entries) > 0 && !d.isDue && !s.mayRest(now)
+		d.isDue = d.isDue || isDue
+		d.mu.Unlock()
+		if isDue {
+			h.applier.catchUpSoon(s)
+		}
+	}
 }
 
 // isLong reports whether an entry may take far longer than its size says, as one that rewrites files or retires series does.

@@ -111,7 +111,15 @@ func BenchmarkEstateTicks(b *testing.B) {
 			senders.Wait()
 		}
 	}
+	applyAll := func() {
+		for i := range r.nodes {
+			for _, s := range r.host(i).slots.all() {
+				r.host(i).catchUp(s)
+			}
+		}
+	}
 	send(bodies[:warmUp])
+	applyAll()
 	framed, logged, before := sent(), r.host(0).log.Size(), cpuTime()
 	if *estateProfile != "" {
 		file, err := os.Create(*estateProfile)
@@ -121,6 +129,7 @@ func BenchmarkEstateTicks(b *testing.B) {
 		defer pprof.StopCPUProfile()
 	}
 	send(bodies[warmUp:])
+	applyAll()
 	b.ReportMetric(float64(cpuTime()-before)/float64(timed*samples), "cpu-ns/sample")
 	b.ReportMetric((sent()-framed)/float64(timed*samples), "frame-B/sample")
 	b.ReportMetric(float64(r.host(0).log.Size()-logged)/float64(timed*samples), "log-B/sample")

@@ -263,10 +263,11 @@ func (h *Host) BeginRead(id cluster.ShardID) (*store.Shard, uint64, bool) {
 	if s == nil {
 		return nil, 0, false
 	}
-	p := s.permit.Load()
-	if p == nil || !p.Valid(h.now()) {
+	p, now := s.permit.Load(), h.now()
+	if p == nil || !p.Valid(now) {
 		return nil, 0, false
 	}
+	s.deferred.noteRead(now)
 	h.catchUp(s)
 	sh := s.held.Load()
 	return sh, p.Ticket, sh != nil

@@ -41,6 +41,7 @@ func (h *Host) runUpkeep() {
 			reportAt, behind = h.now()+reportEvery, h.reportBehind(behind)
 			h.pruneCopies()
 		}
+		h.applyRested()
 		h.followRoom()
 		h.measureFootprint()
 		h.copies.pace.Judge(time.Now())
