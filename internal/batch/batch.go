@@ -182,7 +182,7 @@ func IsPlainFloats(entry []byte) bool {
 		return false
 	}
 	r.Bytes()
-	return r.Done() == nil
+	return r.Len() == 0
 }
 
 // PrimaryOnly reports whether entry is of a kind that no gateway may send.

@@ -89,3 +89,10 @@ func (l *liveSet) appendSeriesLines(lines []uintptr, floats []batch.Float) []uin
 func (sh *Shard) Prefetch() {
 	lane.PrefetchAll(unsafe.Slice((*byte)(unsafe.Pointer(sh)), unsafe.Sizeof(*sh)))
 }
+
+// prefetchDirectories asks for the first of what lookahead and change.Writes read, which would otherwise be one miss after another.
+// It needs mu.
+func (sh *Shard) prefetchDirectories() {
+	l := &sh.live
+	lane.Prefetch([]uintptr{l.places.Directory(), l.series.Directory(), sh.arena.Directory(), l.writes.MetricsLine()})
+}

@@ -17,14 +17,15 @@ import (
 
 // scratch is the memory that one Apply needs.
 type scratch struct {
-	batch   batch.Batch
-	result  batch.Result
-	stored  windows
-	among   Samples // see isVacant
-	scrape  head.Scrape
-	ahead   lookahead
-	defined definitions
-	view    entryView // only while it is in use
+	batch    batch.Batch
+	result   batch.Result
+	stored   windows
+	among    Samples // see isVacant
+	scrape   head.Scrape
+	ahead    lookahead
+	defined  definitions
+	together []batch.Float // see ApplyTogether
+	view     entryView     // only while it is in use
 }
 
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
@@ -35,6 +36,10 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	if err := x.batch.DecodeLazily(entry); err != nil {
 		return sh.wrap(err)
 	}
+	return sh.applyDecoded(x, pos, entry, res)
+}
+
+func (sh *Shard) applyDecoded(x *scratch, pos cluster.Position, entry []byte, res *batch.Result) error {
 	if res == nil {
 		res = &x.result
 	}
@@ -61,6 +66,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	if last := sh.history.Last; pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
 	}
+	sh.prefetchDirectories()
 	sh.keepSlotsOf(b)
 	sh.news.add(sh.history.Last.Index, pos, b.News)
 	sh.history.Add(pos)

@@ -77,6 +77,11 @@ func (w *Writes) Keep(keep func(metric int) bool) {
 	}
 }
 
+// MetricsLine returns the address of what Note writes for the first metrics, for lane.Prefetch.
+func (w *Writes) MetricsLine() uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(w.lastTimely)))
+}
+
 // Begin starts the entry at index.
 func (w *Writes) Begin(index uint64) {
 	lane.Prefetch([]uintptr{w.all.lastLine(), w.shared.lastLine()}) // for End

@@ -117,3 +117,6 @@ func (t *Table) laneLines(lines *[LaneLines]uintptr, lanes lane.Mask) int {
 	}
 	return 2 + int((to-from+cacheLine-1)/cacheLine)
 }
+
+// Directory returns the address of what AppendHeadLines reads.
+func (a *Arena) Directory() uintptr { return a.current.tables.Directory() }

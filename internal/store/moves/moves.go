@@ -174,6 +174,9 @@ func (mv *Mover) Concerns(b *batch.Batch) bool {
 	return len(b.Pins) > 0 || len(mv.taps) > 0 || !mv.state.IsZero()
 }
 
+// IsTapping reports whether entries are being passed on to other shards, each under its own index.
+func (mv *Mover) IsTapping() bool { return len(mv.taps) > 0 }
+
 // Write takes the parts that must wait or go elsewhere out of an entry, and calls write to store the rest.
 func (mv *Mover) Write(b *batch.Batch, res *batch.Result, write func()) {
 	g := newGate(mv, b.Pins)

@@ -57,7 +57,7 @@ func TestReplicasAgreeAfterDeletionsBesideNewSeriesAndCrashes(t *testing.T) {
 	r.heal()
 	r.eventually("the replicas have applied the same logs", func() bool {
 		for _, id := range r.shards() {
-			if pos := r.host(0).Held(id).Position(); r.host(1).Held(id).Position() != pos || r.host(2).Held(id).Position() != pos {
+			if pos := r.held(0, id).Position(); r.held(1, id).Position() != pos || r.held(2, id).Position() != pos {
 				return false
 			}
 		}

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -44,6 +46,18 @@ type job struct {
 	task   *replica.Task
 	work   uint64
 	weight int64
+	data   []byte // of the task's first entry
+}
+
+// prefetch brings what the job reads first into the cache. The zero job has nothing.
+func (j job) prefetch() {
+	if j.slot == nil {
+		return
+	}
+	if sh := j.slot.held.Load(); sh != nil {
+		sh.Prefetch()
+	}
+	lane.PrefetchAll(j.data[:min(len(j.data), 512)])
 }
 
 // jobQueue is first in, first out.
@@ -80,6 +94,7 @@ func (a *applier) begin(tasks []replica.Task) {
 	defer a.mu.Unlock()
 	a.begun++
 	for i := range tasks {
+		h.prefetchTasks(tasks, i)
 		t := &tasks[i]
 		j := job{slot: h.slots.get(t.Shard), work: a.begun, weight: weigh(t.Entries)}
 		if due, ok := h.maybeDefer(j.slot, t, now); ok {
@@ -90,6 +105,9 @@ func (a *applier) begin(tasks []replica.Task) {
 		}
 		t.Late = true
 		j.task = t
+		if len(t.Entries) > 0 {
+			j.data = t.Entries[0].Data
+		}
 		switch {
 		case slices.ContainsFunc(t.Entries, removes):
 			a.setAside(j, h.removing, h.applyTask)
@@ -100,6 +118,27 @@ func (a *applier) begin(tasks []replica.Task) {
 		}
 	}
 	a.hireLocked(a.wantedLocked())
+}
+
+// prefetchTasks comes before task i is begun. It asks for what later ones will touch, in two stages.
+func (h *Host) prefetchTasks(tasks []replica.Task, i int) {
+	const ahead = 8
+	if i+2*ahead < len(tasks) {
+		t := &tasks[i+2*ahead]
+		prefetch(h.slots.find(t.Shard))
+		prefetch(unsafe.SliceData(t.Entries))
+	}
+	if i+ahead < len(tasks) && len(tasks[i+ahead].Entries) > 0 {
+		data := tasks[i+ahead].Entries[0].Data
+		lane.PrefetchAll(data[:min(len(data), 1)])
+	}
+}
+
+// prefetch takes any pointer, even nil.
+func prefetch[T any](p *T) {
+	if p != nil {
+		lane.PrefetchAll(unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p)))
+	}
 }
 
 // catchUpSoon has a worker apply a slot's deferred entries.
@@ -166,9 +205,7 @@ func (a *applier) work() {
 		if !ok {
 			return
 		}
-		if next != nil {
-			next.prefetch()
-		}
+		next.prefetch()
 		done = j
 		switch {
 		case j.task == nil:
@@ -182,8 +219,8 @@ func (a *applier) work() {
 	}
 }
 
-// exchange gives a worker a job for the one that it has done, and the slot that is likely to follow. If it returns false, the worker must end.
-func (a *applier) exchange(done job) (j job, next *slot, ok bool) {
+// exchange gives a worker a job for the one that it has done, and the one that is likely to follow. If it returns false, the worker must end.
+func (a *applier) exchange(done job) (j, next job, ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.endLocked(done)
@@ -196,13 +233,13 @@ func (a *applier) exchange(done job) (j job, next *slot, ok bool) {
 		if a.workers == 0 && a.isSet && a.check.Stop() {
 			a.isSet = false
 		}
-		return job{}, nil, false
+		return job{}, job{}, false
 	}
 	j = q.pop()
 	a.weight -= j.weight
 	a.hasTaken = true
 	if q.len() > 0 {
-		next = q.jobs[q.next].slot
+		next = q.jobs[q.next]
 	}
 	return j, next, true
 }

@@ -41,7 +41,7 @@ func TestANodeWhoseClockStoodStillConfirmsNoRead(t *testing.T) {
 	r.write()
 	sh, _, leased := paused.BeginRead(0)
 	require.True(t, leased)
-	require.Less(t, sh.Position().Index, r.host(0).Held(0).Position().Index)
+	require.Less(t, sh.Position().Index, r.held(0, 0).Position().Index)
 	require.False(t, paused.Confirmed(since, 0))
 	stoppedAt.Store(0)
 	if resume.Stop() {

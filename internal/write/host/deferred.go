@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -28,7 +29,7 @@ const (
 // fetches the strip from memory a dozen times. So a backup that nobody reads lets plain samples rest, and applies a second's at once.
 const (
 	restFor     = time.Second
-	unreadAfter = 15 * time.Second
+	unreadAfter = 5 * time.Second
 )
 
 // deferred is the entries that a slot's copy has yet to apply, although they may have been acknowledged.
@@ -155,6 +156,9 @@ func (h *Host) catchUp(s *slot) {
 	d.mu.Unlock()
 	if len(entries) == 0 {
 		return
+	}
+	for i := range entries[:min(len(entries), 64)] {
+		lane.PrefetchAll(entries[i].Data[:min(len(entries[i].Data), 1)])
 	}
 	err := errInterrupted
 	defer func() { h.endCatchUp(s, sh, entries, err) }()

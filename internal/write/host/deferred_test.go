@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/tenant"
@@ -85,4 +86,29 @@ func TestABackupThatCannotApplyWhatItHasAcknowledgedIsReplaced(t *testing.T) {
 	r.heal() // Each read on the way must have the sample.
 	require.Greater(t, s.copies.Load(), copies+1)
 	require.Zero(t, h.deferredWeight.Load())
+}
+
+func TestABackupThatNobodyReadsAppliesItsSamplesByItself(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1, nil)
+	r.write()
+	var out batch.Outcome
+	r.eventually("a series is defined", func() bool {
+		out = r.send(batch.Frame{{Data: sampleEntry("m", 1)}})[0]
+		return out.Status == batch.Committed
+	})
+	ref, last := out.Result.Refs[0], out.Position
+	for at := int64(2); at < 20; at++ {
+		var p batch.Packer
+		p.Floats([]batch.Float{{Ref: ref, T: at, V: 1}})
+		if out := r.send(batch.Frame{{Data: p.Append(nil)}})[0]; out.Status == batch.Committed {
+			last = out.Position
+		}
+	}
+	for i := range r.nodes {
+		r.eventually("every copy has them", func() bool {
+			sh := r.host(i).Held(0)
+			return sh != nil && sh.Position().Index >= last.Index && r.host(i).deferredWeight.Load() == 0
+		})
+	}
 }

@@ -158,6 +158,10 @@ func (h *Host) applyEntries(s *slot, sh *store.Shard, entries []replica.Entry, p
 	}
 	for i := 0; err == nil && i < len(entries); i++ {
 		pause()
+		if n, failure := applyTogether(sh, entries[i:]); n > 0 {
+			i, err = i+n-1, failure
+			continue
+		}
 		e := &entries[i]
 		if w, ok := e.Client.(*pending); ok {
 			w.pos = e.Pos
@@ -167,6 +171,33 @@ func (h *Host) applyEntries(s *slot, sh *store.Shard, entries []replica.Entry, p
 		}
 	}
 	return err
+}
+
+// applyTogether applies the leading entries at once, if they are several that have only floats and no client. It returns their number.
+func applyTogether(sh *store.Shard, entries []replica.Entry) (n int, err error) {
+	const mostBytes = 256 << 10 // which hold the shard's lock for about 5 ms
+	if len(entries) < 2 {
+		return 0, nil
+	}
+	var capacity [64][]byte
+	run, bytes := capacity[:0], 0
+	for _, e := range entries {
+		bytes += len(e.Data)
+		if len(run) == cap(run) || bytes > mostBytes || e.Client != nil || !batch.IsPlainFloats(e.Data) {
+			break
+		}
+		run = append(run, e.Data)
+	}
+	if len(run) < 2 {
+		return 0, nil
+	}
+	if ok, err := sh.ApplyTogether(entries[len(run)-1].Pos, run); ok {
+		return len(run), err
+	}
+	for i := 0; err == nil && i < len(run); i++ {
+		err = sh.Apply(entries[i].Pos, run[i], nil)
+	}
+	return len(run), err
 }
 
 // apply waits for the disk if the entry needs it. At start-up it fails instead, as it does if the shard is better copied.

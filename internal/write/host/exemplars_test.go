@@ -30,7 +30,7 @@ func TestEveryShardKeepsTheExemplarsThatItsSmallestHolderHasRoomFor(t *testing.T
 			var b batch.Builder
 			b.Exemplars(series)
 			r.send(batch.Frame{{Shard: id, Data: b.Append(nil)}})
-			sh := r.host(0).Held(id)
+			sh := r.held(0, id)
 			require.NotNil(t, sh)
 			fair = fair && sh.ExemplarBytes() <= budget/shards*11/10 && sh.ExemplarBytes() >= budget/shards/2
 		}
@@ -55,13 +55,13 @@ func TestShardsThatFillInTurnGiveUpRoomBeforeTheirSweep(t *testing.T) {
 		b.Exemplars(series)
 		r.eventually("the shard has exemplars", func() bool {
 			r.send(batch.Frame{{Shard: id, Data: b.Append(nil)}})
-			return r.host(0).Held(id).ExemplarBytes() > 0
+			return r.held(0, id).ExemplarBytes() > 0
 		})
 	}
 	r.eventually("the node is near its budget", func() bool {
 		var held int64
 		for _, id := range r.shards() {
-			held += r.host(0).Held(id).ExemplarBytes()
+			held += r.held(0, id).ExemplarBytes()
 		}
 		return budget/2 <= held && held <= budget*5/4
 	})

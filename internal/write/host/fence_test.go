@@ -117,7 +117,7 @@ func (g *gateway) deleteAll() error {
 func (r *rig) contents(i int, shards ...cluster.ShardID) map[string][]int64 {
 	out := map[string][]int64{}
 	for _, id := range shards {
-		sh := r.host(i).Held(id)
+		sh := r.held(i, id)
 		found, err := sh.Select(nil, nil, math.MinInt64, math.MaxInt64)
 		require.NoError(r.tb, err)
 		for _, s := range found {

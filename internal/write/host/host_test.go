@@ -121,9 +121,9 @@ func TestDamageIsRepairedFromAPeer(t *testing.T) {
 		require.Equal(t, dir == "wal", r.host(1).log.Damaged())
 		r.heal()
 
-		before := r.host(0).Held(0)
+		before := r.held(0, 0)
 		r.host(0).Damaged(0, syscall.EIO)
-		r.eventually("the copy is replaced", func() bool { return r.host(0).Held(0) != before })
+		r.eventually("the copy is replaced", func() bool { return r.held(0, 0) != before })
 		r.write()
 		r.heal()
 	}
@@ -220,7 +220,7 @@ func TestAStuckShardDoesNotPinTheLog(t *testing.T) {
 		r.tryWrite([]cluster.ShardID{1})
 		return !r.nodes[0].hasFirstSegment()
 	})
-	require.Positive(t, r.host(0).log.Backlog(0, r.host(0).Held(0).Durable().Index).Entries)
+	require.Positive(t, r.host(0).log.Backlog(0, r.held(0, 0).Durable().Index).Entries)
 	r.kill(0)
 	r.start(0)
 	r.start(2)
@@ -372,7 +372,7 @@ func TestCheckpointsComeOnceAPeriodOrSoonerAfterABurst(t *testing.T) {
 		var now, last time.Duration
 		h, s := &Host{cfg: Config{CheckpointEvery: period, Clock: func() time.Duration { return now }}}, &slot{id: id}
 		h.limit.Store(minLogBytes)
-		s.held.Store(r.host(0).Held(id))
+		s.held.Store(r.held(0, id))
 		for ; len(gaps) < 10; now += time.Second {
 			if h.checkpointDue(s, wal.Backlog{Entries: 1}) {
 				s.durable.Add(1)

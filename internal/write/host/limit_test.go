@@ -80,7 +80,7 @@ func TestAFullNodeStoresKnownSeriesAndAllReplicasAgree(t *testing.T) {
 	require.Empty(t, scrape("noisy", 0, 160, math.Float64frombits(value.StaleNaN)).Rejects)
 	r.eventually("ended series make room", func() bool { return len(scrape("noisy", 1000, 1150, 1).Rejects) == 0 })
 	for i := range r.nodes {
-		require.EqualValues(t, 160+1+150, r.host(i).Held(0).Usage().Series)
+		require.EqualValues(t, 160+1+150, r.held(i, 0).Usage().Series)
 	}
 }
 
@@ -146,7 +146,7 @@ func TestALoadOfRecentSamplesWaitsAndLeavesRoomForASender(t *testing.T) {
 			require.Equal(t, batch.Crowded, x.Cause)
 		}
 	}
-	require.EqualValues(t, 240, r.host(0).Held(0).Usage().Series)
+	require.EqualValues(t, 240, r.held(0, 0).Usage().Series)
 	require.Empty(t, write(batch.Sender{}, 1000, 50, time.Now()))
 }
 

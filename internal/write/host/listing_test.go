@@ -50,7 +50,7 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 	r.control.edit(func(m *cluster.Map) { m.Departed = make([]cluster.ID, placement.HintNodes) })
 	require.Contains(t, news("after the loss"), placement.NewsOfMetric("m"))
 	require.Equal(t, []placement.Pod{placement.NewsOfDeletion()}, newsOfDeletion())
-	require.Equal(t, batch.Unlisted, r.host(0).Held(0).Listing())
+	require.Equal(t, batch.Unlisted, r.held(0, 0).Listing())
 	r.control.edit(func(m *cluster.Map) { m.Departed = nil })
 	g = r.gateway(minSweepEvery * 10)
 
@@ -62,7 +62,7 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 		}
 	})
 	r.eventually("every shard may be listed", func() bool {
-		return !slices.ContainsFunc(r.shards(), func(id cluster.ShardID) bool { return r.host(1).Held(id).Listing() != batch.Listed })
+		return !slices.ContainsFunc(r.shards(), func(id cluster.ShardID) bool { return r.held(1, id).Listing() != batch.Listed })
 	})
 	first := news("b")
 	require.Len(t, first, 3, "its pod, its metric and its shard's epoch")

@@ -22,7 +22,7 @@ func TestNothingIsStoredUnderAReservedTenantsName(t *testing.T) {
 	for id, isFree := range map[tenant.ID]bool{"old": false, "new": false, "newer": true} {
 		outcome := r.send(batch.Frame{{Data: sampleEntry("__tenant__/"+string(id)+"/m", time.Now().UnixMilli())}})[0]
 		require.Equal(t, isFree, len(outcome.Result.Rejects) == 0, id)
-		isStored, err := r.host(0).Held(0).HasSeriesOf(id)
+		isStored, err := r.held(0, 0).HasSeriesOf(id)
 		require.NoError(t, err)
 		require.Equal(t, isFree, isStored, id)
 

@@ -174,6 +174,13 @@ func (r *rig) kill(i int) {
 
 func (r *rig) host(i int) *Host { return r.nodes[i].host.Load() }
 
+// held returns a node's copy of a shard with all that it has acknowledged, as a read would, but needs no lease.
+func (r *rig) held(i int, id cluster.ShardID) *store.Shard {
+	h := r.host(i)
+	h.catchUp(h.slots.get(id))
+	return h.Held(id)
+}
+
 // eventually waits for a condition, for far longer than it should take.
 func (r *rig) eventually(what string, ok func() bool) {
 	r.tb.Helper()

@@ -50,13 +50,6 @@ func (s *slot) holdLocked(sh *store.Shard) {
 	}
 }
 
-// prefetch brings what applying an entry reads first into the cache.
-func (s *slot) prefetch() {
-	if sh := s.held.Load(); sh != nil {
-		sh.Prefetch()
-	}
-}
-
 // golden spreads consecutive numbers evenly over a uint32.
 const golden = 2654435761
 

@@ -210,7 +210,8 @@ func (h *Host) submit(calls []*call) {
 				}
 			}
 		}
-		for _, c := range chains {
+		for i, c := range chains {
+			n.Warm(i, len(chains), func(k int) cluster.ShardID { return chains[k].shard })
 			if h.closedLocked() {
 				h.resolveLocked(c.first, batch.Refused, causeClosed)
 			} else {

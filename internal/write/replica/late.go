@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // This file follows the tasks that are still being applied when their Work's entries are in the log.
@@ -50,7 +52,8 @@ func (n *Node) noteLate(t *Task, others *overdue) *overdue {
 func (n *Node) FinishLate(tasks ...*Task) {
 	n.now = n.env.Now()
 	late := &n.late
-	for _, t := range tasks {
+	for i, t := range tasks {
+		n.Warm(i, len(tasks), func(k int) cluster.ShardID { return tasks[k].Shard })
 		if s := n.byID[t.Shard]; s.overdue != nil {
 			s.overdue.tasks--
 			if s.overdue == late.works[0] {

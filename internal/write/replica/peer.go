@@ -164,6 +164,7 @@ func (n *Node) Receive(f *Frame) {
 	n.measure(p, f, true)
 	n.feel(p, f)
 	for i := range f.Messages {
+		n.Warm(i, len(f.Messages), func(k int) cluster.ShardID { return f.Messages[k].Shard })
 		n.dispatch(p, &f.Messages[i])
 	}
 	if p.pressed || p.behind {

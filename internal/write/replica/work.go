@@ -133,7 +133,10 @@ func (n *Node) TakeWork() *Work {
 	}
 	n.working, n.workSince, n.workBegan = true, n.awake, n.env.Now()
 	w := &Work{Tasks: make([]Task, 0, len(n.queued))}
-	for _, s := range n.queued {
+	for i, s := range n.queued {
+		if i+warmAhead < len(n.queued) {
+			prefetch(n.queued[i+warmAhead])
+		}
 		if !s.heldBack() {
 			s.task.Commit = s.commit
 			s.task.edition = s.edition
@@ -174,6 +177,7 @@ func (n *Node) Finish(w *Work) {
 	n.working = false
 	var late *overdue
 	for i := range w.Tasks {
+		n.Warm(i, len(w.Tasks), func(k int) cluster.ShardID { return w.Tasks[k].Shard })
 		if t := &w.Tasks[i]; t.Late {
 			late = n.noteLate(t, late)
 		} else {

@@ -50,13 +50,8 @@ func (x *index) after(i uint64) (first, end uint64) {
 
 // put replaces the entries from an index on with one. If that would leave a gap, it replaces them all.
 func (x *index) put(i uint64, offset int64) {
-	switch first, end := x.span(); {
-	case i <= first || i > end:
-		x.runs = nil
-	case i < end:
-		k := x.runOf(i - 1)
-		x.runs = x.runs[:k+1]
-		x.runs[k].steps = x.runs[k].steps[:i-x.runs[k].first]
+	if len(x.runs) == 0 || i != x.runs[len(x.runs)-1].end() {
+		x.cutAt(i)
 	}
 	last := len(x.runs) - 1
 	if last < 0 || len(x.runs[last].steps) == maxRun || offset-x.runs[last].base > math.MaxUint32 {
@@ -65,6 +60,17 @@ func (x *index) put(i uint64, offset int64) {
 	}
 	r := &x.runs[last]
 	r.steps = append(r.steps, uint32(offset-r.base))
+}
+
+// cutAt drops the entries from an index on, or all if another there would leave a gap.
+func (x *index) cutAt(i uint64) {
+	if first, end := x.span(); i <= first || i > end {
+		x.runs = nil
+		return
+	}
+	k := x.runOf(i - 1)
+	x.runs = x.runs[:k+1]
+	x.runs[k].steps = x.runs[k].steps[:i-x.runs[k].first]
 }
 
 // dropBefore forgets the entries that lie before an offset.

@@ -16,10 +16,12 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -147,10 +149,35 @@ func (l *Log) appendLocked(records []Record) error {
 	defer l.mu.Unlock()
 	seg.end += int64(len(b))
 	l.end = seg.end
-	for i := range records {
-		l.note(&records[i], l.offsets[i])
+	for from := 0; from < len(records); from += warmRun {
+		some := records[from:min(from+warmRun, len(records))]
+		l.warm(some)
+		for i := range some {
+			l.note(&some[i], l.offsets[from+i])
+		}
 	}
 	return nil
+}
+
+const warmRun = 64
+
+// warm brings the ends of the indexes of up to warmRun records into the cache. Each loop takes one step, so that its misses overlap.
+func (l *Log) warm(records []Record) {
+	var (
+		indexes [warmRun]*index
+		lines   [warmRun]uintptr
+	)
+	for i := range records {
+		indexes[i] = l.shards[records[i].Shard]
+		lines[i] = uintptr(unsafe.Pointer(indexes[i]))
+	}
+	lane.Prefetch(lines[:len(records)])
+	for i, x := range indexes[:len(records)] {
+		if x != nil && len(x.runs) > 0 {
+			lines[i] = uintptr(unsafe.Pointer(&x.runs[len(x.runs)-1]))
+		}
+	}
+	lane.Prefetch(lines[:len(records)])
 }
 
 // prepareLocked makes l.active a segment that ends cleanly and has room.
