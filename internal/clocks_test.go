@@ -38,7 +38,7 @@ func datings() map[string][]string {
 			"role/controller planRound", "role/controller/leader overtaking", "role/node serveMetricNames", "write/host startAudit",
 		},
 		"it decides which series stay in memory and count as live, and they keep their samples": {
-			"store Apply", "store Behind", "store Ended", "store EndReplay", "store ForgetArrivals",
+			"store applyDecoded", "store Behind", "store Ended", "store EndReplay", "store ForgetArrivals",
 			"store reviewFrom", "store standing", "store appendLate",
 			"store forgottenEndings", "store newShard", "store over", "write/quota NoteLate",
 			"write/quota Save", "write/quota isBehind",
