@@ -58,7 +58,7 @@ func (sh *Shard) applyDecoded(x *scratch, pos cluster.Position, entry []byte, re
 		return sh.applyClearing(pos, b.Step, res)
 	}
 
-	sh.mu.Lock()
+	sh.lockToApply()
 	defer sh.mu.Unlock()
 	if sh.err != nil {
 		return sh.wrap(sh.err)
@@ -102,6 +102,17 @@ func (sh *Shard) applyDecoded(x *scratch, pos cluster.Position, entry []byte, re
 	sh.recount(time.UnixMilli(sh.arrivals.now))
 	return sh.wrap(sh.err)
 }
+
+func (sh *Shard) lockToApply() {
+	if !sh.mu.TryLock() {
+		began := time.Now()
+		sh.mu.Lock()
+		sh.writerWaited.Add(int64(time.Since(began)))
+	}
+}
+
+// WriterWaited returns how long entries have waited for readers, in all.
+func (sh *Shard) WriterWaited() time.Duration { return time.Duration(sh.writerWaited.Load()) }
 
 func (sh *Shard) write(x *scratch, res *batch.Result) {
 	b := &x.batch

@@ -46,6 +46,7 @@ type job struct {
 	task   *replica.Task
 	work   uint64
 	weight int64
+	queued time.Duration
 	data   []byte // of the task's first entry
 }
 
@@ -96,7 +97,7 @@ func (a *applier) begin(tasks []replica.Task) {
 	for i := range tasks {
 		h.prefetchTasks(tasks, i)
 		t := &tasks[i]
-		j := job{slot: h.slots.get(t.Shard), work: a.begun, weight: weigh(t.Entries)}
+		j := job{slot: h.slots.get(t.Shard), work: a.begun, queued: now, weight: weigh(t.Entries)}
 		if due, ok := h.maybeDefer(j.slot, t, now); ok {
 			if due > 0 {
 				a.pushLocked(&a.deferred, job{slot: j.slot, weight: due})
@@ -214,9 +215,21 @@ func (a *applier) work() {
 			a.setAside(j, a.reopening, a.h.applyTask)
 			done = job{}
 		default:
-			a.h.applyTask(j.task)
+			a.applyAwaited(j)
 		}
 	}
+}
+
+func (a *applier) applyAwaited(j job) {
+	h, began := a.h, a.h.now()
+	sh := j.slot.held.Load()
+	if sh == nil {
+		h.applyTask(j.task)
+		return
+	}
+	waited := sh.WriterWaited()
+	h.applyTask(j.task)
+	h.noteTask(j.task, h.now()-j.queued, began-j.queued, sh.WriterWaited()-waited)
 }
 
 // exchange gives a worker a job for the one that it has done, and the one that is likely to follow. If it returns false, the worker must end.

@@ -87,6 +87,7 @@ func (h *Host) appendDurably(records []wal.Record) {
 		h.appending.Store(0)
 		took := time.Since(start)
 		h.metrics.appendSeconds.Observe(took.Seconds())
+		h.noteAppend(took, len(records))
 		h.copies.appends.Observe(took)
 	}
 }

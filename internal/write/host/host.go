@@ -116,6 +116,7 @@ type Host struct {
 	copies     copier
 	gatherer   gatherer
 	applier    applier
+	slow       slowLogs
 	arrivals   arrivals
 	permits    permitList
 	mover      mover
@@ -185,6 +186,7 @@ func Start(cfg Config) (*Host, error) {
 	h.memories.New = func() any { return new(callMemory) }
 	h.mergers.New = func() any { return new(merger) }
 	h.applier.init(h)
+	h.slow.init()
 	h.limit.Store(cfg.MaxLogBytes)
 	h.ballast.path = cfg.BallastFile
 	h.checkpointLog.Interval = checkpointRetry

@@ -10,7 +10,7 @@ import (
 type metrics struct {
 	views, refused, reloads, checkpoints, copies, copiedBytes, diskErrors prometheus.Counter
 	refusedSeries, movedBytes, recalledKeys                               prometheus.Counter
-	appendSeconds, movePause                                              prometheus.Histogram
+	appendSeconds, applySeconds, movePause                                prometheus.Histogram
 }
 
 func newMetrics(h *Host) *metrics {
@@ -63,6 +63,10 @@ func newMetrics(h *Host) *metrics {
 		movePause: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_widen_pause_seconds", Help: "Time for which a metric's writes waited while it switched to other shards.",
 			Buckets: prometheus.ExponentialBuckets(0.016, 2, 8),
+		}),
+		applySeconds: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidemark_replication_apply_seconds", Help: "Time to apply one shard's entries that a write waits for.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
 		}),
 		appendSeconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_wal_append_seconds", Help: "Time to write and fsync one group of log entries.",

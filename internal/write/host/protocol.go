@@ -21,7 +21,10 @@ const (
 )
 
 // step runs f on the protocol and acts on what follows. It returns false, without running f, once the host is closed.
-func (h *Host) step(f func(*replica.Node)) bool {
+func (h *Host) step(f func(*replica.Node)) bool { return h.stepFor("", f) }
+
+// stepFor is step for a peer's frame.
+func (h *Host) stepFor(peer cluster.ID, f func(*replica.Node)) bool {
 	h.mu.Lock()
 	if h.ctx.Err() != nil {
 		h.mu.Unlock()
@@ -44,6 +47,7 @@ func (h *Host) step(f func(*replica.Node)) bool {
 			pulse.Wake(h.mover.stepped)
 		} else {
 			h.copies.commits.Observe(time.Since(c.submitted))
+			h.noteCommit(c, peer)
 		}
 		c.answer(h.encodeReply(c), nil)
 	}
@@ -76,7 +80,7 @@ func (h *Host) receive(msg []byte) {
 	if h.fences(f) {
 		return
 	}
-	h.step(func(n *replica.Node) { n.Receive(f) })
+	h.stepFor(f.From, func(n *replica.Node) { n.Receive(f) })
 	h.arrivals.fire()
 	h.exemplars.hear(f, h.cfg.Store)
 }

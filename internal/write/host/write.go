@@ -26,6 +26,7 @@ type call struct {
 	memory     *callMemory
 	writes     []pending
 	unresolved int // under Host.mu
+	arrived    time.Time
 	submitted  time.Time
 	answer     func([]byte, error)
 }
@@ -82,7 +83,7 @@ func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
 
 // write serves batch.WriteMethod and batch.PhasedMethod.
 func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
-	c := &call{size: len(req), phased: phased, answer: answer}
+	c := &call{size: len(req), phased: phased, answer: answer, arrived: time.Now()}
 	var err error
 	if c.keys, err = c.frame.DecodeKeyed(req); err != nil {
 		answer(nil, fault.Refused("%w", err))
