@@ -27,6 +27,8 @@ const (
 	againFlag  = 1 << 6
 	jitterFlag = 1 << 7
 
+	maxRise = 1 << 53
+
 	// maxFloat bounds what a record touches, as every field is accessed as 8 bytes.
 	maxFloat = 64 + 8
 )
@@ -106,7 +108,6 @@ func (w *floatWriter) addAgain(rec *floatRecord, t int64, v float64) bool {
 	head := uint(nextFlag | againFlag)
 	hasJitter := rec.put(1, uint64(uint8(jitter)))
 	value := bits.ReverseBytes64(math.Float64bits(v))
-	const maxRise = 1 << 53
 	if rise := v - w.v; math.Abs(rise) < maxRise && math.Float64bits(w.v+float64(int64(rise))) == math.Float64bits(v) {
 		value = zigzag(int64(rise))
 		head |= wholeFlag
@@ -148,12 +149,20 @@ func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 		if head&(nextFlag|againFlag) == nextFlag|againFlag {
 			hasJitter := head & jitterFlag / jitterFlag
 			at += int(1 + hasJitter + length)
+			var count, size int
 			if b != nil {
 				gap += int64(int8(rec.get(1, hasJitter)))
 				last.T += gap
 				last.V = valueAfter(last.V, head, rec.get(1+hasJitter, length))
 				out = append(out, last)
+				count, size, gap = readAgain(out[len(out):cap(out)], data[min(at, len(data)):], last, gap)
+				out = out[:len(out)+count]
+				last = out[len(out)-1]
+			} else {
+				count, size = skipAgain(data[min(at, len(data)):])
 			}
+			n += count
+			at += size
 			continue
 		}
 		valueAt := uint(1)

@@ -3,6 +3,7 @@ package batch
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,33 @@ func FuzzSeriesFloats(f *testing.F) {
 			require.Equal(t, math.Float64bits(values[i]), math.Float64bits(sample.V))
 		}
 	})
+}
+
+func TestARunIsEncodedAsItsSamplesAre(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 300 {
+		var (
+			quick, slow Builder
+			want        []Float
+		)
+		for ref := range Ref(3) {
+			times, values := []int64{r.Int64N(1e12)}, []float64{float64(r.IntN(1e6))}
+			for i := range r.IntN(200) {
+				times = append(times, times[i]+15_000+[]int64{0, 0, r.Int64N(260) - 130, r.Int64N(1e6)}[r.IntN(4)])
+				values = append(values, []float64{values[i], values[i] + float64(r.IntN(999)-9), r.Float64(), float64(r.Int64()), math.Inf(1)}[r.IntN(5)])
+			}
+			quick.SeriesFloats(ref, times, values)
+			for i, at := range times {
+				slow.Float(ref, at, values[i])
+				want = append(want, Float{ref, at, values[i]})
+			}
+		}
+		require.Equal(t, slow.Append(nil), quick.Append(nil))
+		got := Batch{Floats: make([]Float, r.IntN(600))}
+		require.NoError(t, got.Decode(quick.Append(nil)))
+		require.Equal(t, want, got.Floats)
+		count, err := readFloats(quick.floats.data, 0, nil)
+		require.NoError(t, err)
+		require.Len(t, want, count)
+	}
 }

@@ -27,14 +27,20 @@ func (r *Request) Floats(all []batch.Float) {
 
 // addLoadedFloats is addFloats for a load, whose series have many samples each. It returns how many leading floats it has added.
 func (r *Request) addLoadedFloats(round *writeBatch, floats []floatSample) (n int) {
-	b, baseTime := &round.builder, round.keys.Time
+	const atOnce = 256
+	var (
+		times  [atOnce]int64
+		values [atOnce]float64
+	)
 	for n < len(floats) && floats[n].short == 0 {
-		series := floats[n].series
-		ref := r.series[series].ref
-		for ; n < len(floats) && floats[n].series == series; n++ {
+		series, count := floats[n].series, 0
+		for ; count < atOnce && n < len(floats) && floats[n].series == series; n++ {
+			times[count] = floats[n].t - round.keys.Time
+			values[count] = floats[n].v
+			count++
 			round.checks.floats.pass()
-			b.Float(ref, floats[n].t-baseTime, floats[n].v)
 		}
+		round.builder.SeriesFloats(r.series[series].ref, times[:count], values[:count])
 	}
 	return n
 }
