@@ -21,6 +21,8 @@ const (
 type Backlog struct {
 	pace    *Pace
 	waits   Latency
+	writes  Latency       // only of loads
+	loads   *Backlog      // nil in that one
 	turn    chan struct{} // held by the request that waits for the pace, so that the others follow a change of rate
 	epoch   time.Time
 	watched atomic.Int64 // until when, since epoch
@@ -30,23 +32,40 @@ type Backlog struct {
 
 // NewBacklog returns the Backlog of a gateway with so many cores.
 func NewBacklog(cores int) *Backlog {
+	b := newBacklog(cores)
+	b.loads = newBacklog(cores)
+	return b
+}
+
+func newBacklog(cores int) *Backlog {
 	b := &Backlog{turn: make(chan struct{}, 1), epoch: time.Now()}
 	b.pace = NewPace(PaceConfig{
 		First: float64(cores * firstBacklogRate), Least: float64(cores * leastBacklogRate), Burst: backlogBurst,
-		Every: 250 * time.Millisecond, Watches: []*Latency{&b.waits},
+		Every: 250 * time.Millisecond, Watches: []*Latency{&b.waits, &b.writes},
 	}, b.epoch)
 	return b
 }
+
+// Loads returns the Backlog that paces restores and imports. Nobody waits for those, so they give way to live writes too.
+func (b *Backlog) Loads() *Backlog { return b.loads }
+
+// NoteWrite takes how long a write of live samples took.
+func (b *Backlog) NoteWrite(took time.Duration) { b.loads.note(&b.loads.writes, took) }
 
 // NoteRead takes how long a small read took beyond its node's work.
 func (b *Backlog) NoteRead(class Class, waited time.Duration) {
 	if class == Fresh { // A flood of queries must not hold the writes back.
 		return
 	}
-	now := time.Now()
-	b.waits.Observe(waited)
 	b.reads.Add(1)
 	b.waited.Add(int64(waited))
+	b.note(&b.waits, waited)
+	b.loads.note(&b.loads.waits, waited)
+}
+
+func (b *Backlog) note(l *Latency, took time.Duration) {
+	now := time.Now()
+	l.Observe(took)
 	b.watched.Store(int64(now.Sub(b.epoch) + watchedFor))
 	b.pace.Judge(now)
 }

@@ -26,7 +26,19 @@ func (r *Request) awaitSpareCores() {
 	}
 	patience := time.Until(r.deadline) * 2 / 3
 	longest := time.Duration(min(span/ticksPerSpan, patience.Milliseconds())) * time.Millisecond
-	w.cfg.Backlog.Wait(r.hungUp, samples, longest)
+	pace := w.cfg.Backlog
+	if r.history {
+		pace = pace.Loads()
+		longest = patience
+	}
+	pace.Wait(r.hungUp, samples, longest)
+}
+
+// noteLiveWrite tells the pace of loads how long an exchange that began at some time has taken.
+func (r *Request) noteLiveWrite(began time.Time) {
+	if r.w.cfg.Backlog != nil && !r.history && r.size < bulkRequest {
+		r.w.cfg.Backlog.NoteWrite(time.Since(began))
+	}
 }
 
 // firstSeriesSpan returns the time that the floats of r's first series span. An import has many samples of each series.
