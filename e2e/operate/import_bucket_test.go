@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -55,6 +56,7 @@ func cuttingOff(t *testing.T, server string) (address string, cuts *atomic.Int64
 	cuts = new(atomic.Int64)
 	proxy := httptest.NewServer(&httputil.ReverseProxy{
 		FlushInterval: -1,
+		ErrorLog:      log.New(io.Discard, "", 0),
 		Rewrite: func(r *httputil.ProxyRequest) { // The host stays, since it is signed.
 			r.Out.URL.Scheme = "http"
 			r.Out.URL.Host = server

@@ -153,7 +153,7 @@ func (f *bucketFiles) readOnce(ctx context.Context, name string, dst []byte, off
 	for len(dst) > 0 {
 		n, err := body.Read(dst)
 		dst = dst[n:]
-		if len(dst) > 0 && err == io.EOF { //nolint:errorlint // A broken connection wraps io.EOF, and is worth another try.
+		if len(dst) > 0 && err == io.EOF { // A broken connection wraps io.EOF, and is worth another try.
 			return errShrunk
 		}
 		if len(dst) > 0 && err != nil {

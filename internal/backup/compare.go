@@ -28,8 +28,10 @@ import (
 // with it. Once one has shown rivals there, those with equal timestamps, such as its target's, are passed over. An intact one
 // speaks for no other, since any may have been replaced.
 const (
-	// sampledProbes is how many series besides up a lane compares for each tenant and part, if it takes only a sample.
-	sampledProbes = 16
+	// sampledProbes is how many series besides up are compared for each tenant and part, if only a sample is.
+	sampledProbes = 128
+	// mostProbers is how many lanes compare at once.
+	mostProbers = 32
 	// heldTimes is how many timestamps a lane gathers before it compares them, and askedTimes how many one query is for.
 	heldTimes, askedTimes = 1 << 20, 1 << 13
 	// probeMargin, in milliseconds, is read on both sides of a probe. It holds steadyGaps and one more of five minutes.
@@ -76,6 +78,8 @@ type comparison struct {
 	*loader
 	metrics []string // that the cluster has, sorted
 	depth   depth
+	// sampledEach is a lane's share of sampledProbes.
+	sampledEach int
 	// externalMetrics are those of metrics that it has with all the labels of external.
 	external        labels.Labels
 	externalMetrics []string
@@ -109,7 +113,9 @@ func (l *loader) compare(ctx context.Context, from source, d depth) (_ *comparis
 		}
 		fill := p.begin(d == someSeries)
 		group, ctx := errgroup.WithContext(ctx)
-		for range lanes {
+		probers := min(p.lanes, mostProbers)
+		c.sampledEach = sampledProbes / probers
+		for range probers {
 			group.Go(func() error {
 				p := &prober{comparison: c, ctx: ctx, seen: map[tenantStream]bool{}, probes: map[uint64]*probe{}, sampled: map[tenant.ID]int{}}
 				if err := fill(ctx, p); err != nil {
@@ -224,7 +230,7 @@ func (p *prober) probeFor(lset labels.Labels, stream tenantStream) *probe {
 		return known
 	}
 	if _, name := tenant.Split(lset.Get(model.MetricNameLabel)); p.depth == someSeries && name != targetMetric {
-		if p.sampled[stream.tenant] == sampledProbes {
+		if p.sampled[stream.tenant] == p.sampledEach {
 			return nil
 		}
 		p.sampled[stream.tenant]++

@@ -144,11 +144,12 @@ func (c *labelCheck) withoutReplica(sent labels.Labels) labels.Labels {
 // metric the series that lived longest.
 func probesOf(ctx context.Context, block *tsblock.Block, metric string, extra labels.Labels) (probes []labels.Labels, err error) {
 	var latest int64
+	labeller := newLabeller(extra)
 	err = block.EachOfMetric(ctx, metric, func(own labels.Labels, end int64) {
 		if metric == targetMetric {
-			probes = append(probes, withExternal(own, extra))
+			probes = append(probes, labeller.complete(own))
 		} else if len(probes) == 0 || end > latest {
-			probes = []labels.Labels{withExternal(own, extra)}
+			probes = []labels.Labels{labeller.complete(own)}
 			latest = end
 		}
 	})

@@ -22,7 +22,8 @@ import (
 // Their number is a power of two that depends only on the blocks.
 const (
 	// A group has up to usualSlices, if each then has leastSliceSamples. That keeps all lanes busy until near its end.
-	usualSlices, leastSliceSamples = 256, 100_000
+	// One of several blocks has fewer, down to importLanes, since each cut is a search in each block.
+	usualSlices, leastSliceSamples = 1024, 100_000
 	// It has up to mostSlices if they would otherwise have over mostSliceSamples. That bounds what a failure costs.
 	mostSlices, mostSliceSamples = 4096, 16 << 20
 	// importLanes is how many slices are read at once. Fewer have a write in flight: see window.
@@ -51,7 +52,8 @@ func newGroup(blocks []Block, extra labels.Labels, l *ledger) *group {
 		samples += b.Stats.NumSamples
 		fmt.Fprintln(hash, b.ULID, b.Stats.NumSamples, b.Stats.NumSeries)
 	}
-	slices := max(min(samples/leastSliceSamples, usualSlices), min(samples/mostSliceSamples, mostSlices), 1)
+	usual := uint64(max(usualSlices/len(blocks), importLanes))
+	slices := max(min(samples/leastSliceSamples, usual), min(samples/mostSliceSamples, mostSlices), 1)
 	g := &group{blocks: blocks, extra: extra, ledger: l, slices: 1 << (bits.Len64(slices) - 1)}
 	fmt.Fprintln(hash, g.slices)
 	g.key = hex.EncodeToString(hash.Sum(nil)[:12])
@@ -115,8 +117,9 @@ func (g *group) readSlice(ctx context.Context, number int, to sink) error {
 	if err != nil {
 		return err
 	}
+	labeller := newLabeller(g.extra)
 	all := tsblock.Selection{From: math.MinInt64, To: math.MaxInt64, Choose: func(own labels.Labels) (labels.Labels, bool) {
-		lset := withExternal(own, g.extra)
+		lset := labeller.complete(own)
 		return lset, to.wants(lset)
 	}}
 	if err := opened.Read(ctx, tsblock.Slice{Number: number, Count: g.slices}, all, unpadder{to}.Add); err != nil {

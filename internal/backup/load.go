@@ -107,6 +107,7 @@ type loader struct {
 	cluster export.Description // when the load began
 	// isOwnBackup says that it restores a backup of this very cluster.
 	isOwnBackup bool
+	lanes       []*lane // are kept for their memory
 	isUncounted bool    // in Progress
 	ledger      *ledger // of the source that an import is at
 	// hasAbandonedWrite says that a write under the lease has not been answered, and may yet be stored.
@@ -126,9 +127,12 @@ func (l *loader) store(ctx context.Context, p part, wrap func(sink) sink) error 
 // run calls fill once for each lane, all at once, and returns when what they added is stored.
 func (l *loader) run(ctx context.Context, lanes int, fill filler) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for range lanes {
+	for len(l.lanes) < lanes {
+		l.lanes = append(l.lanes, &lane{symbols: writev2.NewSymbolTable()})
+	}
+	for _, w := range l.lanes[:lanes] {
 		group.Go(func() error {
-			w := &lane{loader: l, ctx: ctx, symbols: writev2.NewSymbolTable(), floor: l.note(Loaded{Floor: math.MinInt64})}
+			w.begin(ctx, l)
 			if err := fill(ctx, w); err != nil {
 				return err
 			}
@@ -175,6 +179,15 @@ type lane struct {
 
 	refs         []uint32
 	one, scratch []byte
+}
+
+// begin empties a lane, of which a failure may have left a request unsent.
+func (w *lane) begin(ctx context.Context, l *loader) {
+	w.symbols.Reset()
+	*w = lane{
+		loader: l, ctx: ctx, floor: l.note(Loaded{Floor: math.MinInt64}),
+		symbols: w.symbols, encoded: w.encoded[:0], times: w.times[:0], marks: w.marks[:0], one: w.one, scratch: w.scratch,
+	}
 }
 
 // mark is a place in a request's encoded series, and in their times.

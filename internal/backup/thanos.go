@@ -56,12 +56,37 @@ func oneTenant(blocks []Block, given map[string]string) error {
 	return nil
 }
 
-// withExternal adds the labels of extra that own lacks.
-func withExternal(own, extra labels.Labels) labels.Labels {
-	if extra.IsEmpty() {
+// labeller gives series the external labels that they lack.
+type labeller struct {
+	extra   []labels.Label
+	builder labels.ScratchBuilder
+}
+
+func newLabeller(extra labels.Labels) *labeller {
+	l := new(labeller)
+	extra.Range(func(one labels.Label) { l.extra = append(l.extra, one) })
+	return l
+}
+
+// complete merges the two sorted lists. A label with no value is left out, and so takes an external one of its name away.
+func (l *labeller) complete(own labels.Labels) labels.Labels {
+	if len(l.extra) == 0 {
 		return own
 	}
-	all := labels.NewBuilder(extra)
-	own.Range(func(l labels.Label) { all.Set(l.Name, l.Value) })
-	return all.Labels()
+	l.builder.Reset()
+	rest := l.extra
+	own.Range(func(one labels.Label) {
+		for ; len(rest) > 0 && rest[0].Name <= one.Name; rest = rest[1:] {
+			if rest[0].Name != one.Name {
+				l.builder.Add(rest[0].Name, rest[0].Value)
+			}
+		}
+		if one.Value != "" {
+			l.builder.Add(one.Name, one.Value)
+		}
+	})
+	for _, one := range rest {
+		l.builder.Add(one.Name, one.Value)
+	}
+	return l.builder.Labels()
 }

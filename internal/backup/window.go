@@ -7,10 +7,14 @@ import (
 )
 
 const (
-	firstWindow, leastWindow, mostWindow = 8, 2, importLanes
-	// A write is slow if it takes slowFactor times as long as the quickest has, and at least leastSlow.
-	slowFactor, leastSlow = 3, 50 * time.Millisecond
-	shrinkFactor          = 0.8
+	firstWindow, leastWindow, mostWindow = 8, 4, importLanes
+	// A round is as many writes as the window has, and at least leastRound. One write may cost five times as much as another.
+	leastRound = 12
+	// Every probeEvery rounds, one has only a probeShare of the window. That empties the cluster's queues.
+	probeEvery, probeShare = 32, 4
+	// A round is slow if its writes take slowFactor times as long as the last probe's.
+	slowFactor   = 2
+	resizeFactor = 1.25
 )
 
 // window bounds a load's writes in flight, as TCP does its packets. It grows while they are answered about as soon as by an idle
@@ -21,8 +25,15 @@ type window struct {
 	size     float64
 	inFlight int
 	waiting  []chan struct{}
-	quickest time.Duration // of the full writes; 0 if there has been none
-	shrunk   time.Time     // when it last has
+
+	rounds   int           // that have ended
+	unqueued time.Duration // the mean of the last probe
+	round    struct {
+		began      time.Time
+		writes     int
+		took       time.Duration // by all of them
+		isHeldBack bool          // a lane has had to wait
+	}
 }
 
 // enter waits for room. Unless it fails, leave must follow.
@@ -40,44 +51,54 @@ func (w *window) enter(ctx context.Context) error {
 	return nil
 }
 
-func (w *window) admitLocked() {
+// roomLocked returns how many writes the present round may have in flight.
+func (w *window) roomLocked() int {
 	if w.size == 0 {
 		w.size = firstWindow
 	}
-	for len(w.waiting) > 0 && w.inFlight < int(w.size) {
+	if w.rounds%probeEvery == 0 {
+		return int(w.size) / probeShare
+	}
+	return int(w.size)
+}
+
+func (w *window) admitLocked() {
+	for len(w.waiting) > 0 && w.inFlight < w.roomLocked() {
 		close(w.waiting[0])
 		w.waiting = w.waiting[1:]
 		w.inFlight++
 	}
+	w.round.isHeldBack = w.round.isHeldBack || len(w.waiting) > 0
 }
 
 // leave follows a write that was sent at some time. Only one that was full, and has been stored, tells how busy the cluster is.
 func (w *window) leave(sent time.Time, isTelling bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if isTelling {
-		w.resizeLocked(sent, time.Now())
+	if isTelling && !sent.Before(w.round.began) {
+		w.countLocked(time.Since(sent))
 	}
 	w.inFlight--
 	w.admitLocked()
 }
 
-func (w *window) resizeLocked(sent, now time.Time) {
-	took := now.Sub(sent)
-	if w.quickest == 0 || took < w.quickest {
-		w.quickest = took
+func (w *window) countLocked(took time.Duration) {
+	w.round.writes++
+	w.round.took += took
+	if w.round.writes < max(w.roomLocked(), leastRound) {
+		return
 	}
-	isSlow := took > max(slowFactor*w.quickest, leastSlow)
-	switch {
-	case !isSlow && len(w.waiting) == 0: // The window is not what holds the load back.
-	case !isSlow && w.shrunk.IsZero():
-		w.size = min(w.size+1, mostWindow)
-	case !isSlow:
-		w.size = min(w.size+max(1/w.size, 1.0/16), mostWindow)
-	case w.size == leastWindow: // These samples cost more than the first did, or the way has become longer.
-		w.quickest += w.quickest / 8
-	case sent.After(w.shrunk): // Those that were in flight by then have met the same queue.
-		w.size = max(w.size*shrinkFactor, leastWindow)
-		w.shrunk = now
+	switch mean := w.round.took / time.Duration(w.round.writes); {
+	case w.rounds%probeEvery == 0:
+		w.unqueued = mean
+	case mean > slowFactor*w.unqueued:
+		w.size = max(w.size/resizeFactor, leastWindow)
+	case w.round.isHeldBack:
+		w.size = min(w.size*resizeFactor, mostWindow)
 	}
+	w.rounds++
+	w.round.began = time.Now()
+	w.round.writes = 0
+	w.round.took = 0
+	w.round.isHeldBack = false
 }

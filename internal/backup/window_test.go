@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidemark/internal/bubble"
 )
 
-// The cluster has some cores, each of which takes a write in turn. The way there and back is as long as that.
+// The cluster has some cores, each of which takes a write in turn. Writes differ in cost, and the way there and back is as long as the mean.
 func TestAWindowKeepsAnyClusterBusyAndItsQueueShort(t *testing.T) {
 	for _, cores := range []int{1, 4, 32} {
 		bubble.Test(t, func(t *testing.T) {
@@ -23,7 +23,7 @@ func TestAWindowKeepsAnyClusterBusyAndItsQueueShort(t *testing.T) {
 			)
 			const work, warmUp, measured = 20 * time.Millisecond, 10 * time.Second, 20 * time.Second
 			busy, began := make(chan struct{}, cores), time.Now()
-			for range importLanes {
+			for lane := range importLanes {
 				lanes.Go(func() {
 					for time.Since(began) < warmUp+measured && assert.NoError(t, w.enter(t.Context())) {
 						sent := time.Now()
@@ -32,7 +32,7 @@ func TestAWindowKeepsAnyClusterBusyAndItsQueueShort(t *testing.T) {
 							writes.Add(1)
 							wait.Add(int64(time.Since(sent)))
 						}
-						time.Sleep(work)
+						time.Sleep(work * time.Duration(1+lane%7) / 4)
 						<-busy
 						time.Sleep(work)
 						w.leave(sent, true)
@@ -40,7 +40,7 @@ func TestAWindowKeepsAnyClusterBusyAndItsQueueShort(t *testing.T) {
 				})
 			}
 			lanes.Wait()
-			require.Greater(t, writes.Load(), int64(cores)*int64(measured/work)*9/10, "%d cores", cores)
+			require.Greater(t, writes.Load(), int64(cores)*int64(measured/work)*85/100, "%d cores", cores)
 			require.Less(t, time.Duration(wait.Load()/writes.Load()), 5*work, "%d cores", cores)
 		})
 	}
