@@ -133,3 +133,26 @@ func TestAnImportOutlastsANodeAndShowsInSummariesAndCaches(t *testing.T) {
 	c.Await("summary", panel)
 	require.Equal(t, []float64{float64(count(history) + 100)}, c.Check(rig.Query{Expr: "sum(count_over_time(m[1h]))", End: end}).Values())
 }
+
+// The first run's writes are all stored, but it hears of none.
+func TestAResumedImportDoesNotCompareEachSeriesThatItHasWritten(t *testing.T) {
+	rig.Parallel(t)
+	c, end, dir := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), t.TempDir()
+	var all []promql.Series
+	for i := range 1000 {
+		all = append(all, rig.Series(fmt.Sprintf(`m{i="%d"}`, i), end-5*minute, end, minute, one))
+	}
+	writeBlock(t, dir, all, nil)
+	unheard := watched(c.Client, func(*http.Request) {}, func(r *http.Response) {
+		r.Header.Del("X-Prometheus-Remote-Write-Samples-Written")
+	})
+	require.Equal(t, 1, unheard.Run("import", dir).Code)
+	var queries atomic.Int64
+	loaded, _ := load(watched(c.Client, func(r *http.Request) {
+		if r.URL.Path == "/api/v1/query" {
+			queries.Add(1)
+		}
+	}, func(*http.Response) {}), 0, "import", dir)
+	require.Equal(t, count(all), loaded.Stored)
+	require.Less(t, queries.Load(), int64(len(all)/2))
+}

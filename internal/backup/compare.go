@@ -111,6 +111,10 @@ func (l *loader) compare(ctx context.Context, from source, d depth) (_ *comparis
 		if err := c.narrowTo(ctx, p); err != nil || len(c.metrics) == 0 {
 			return err
 		}
+		c.depth = d
+		if p.wasBegun { // Each series that the earlier run has written would take a query: minutes for its last two seconds.
+			c.depth = someSeries
+		}
 		fill := p.begin(d == someSeries)
 		group, ctx := errgroup.WithContext(ctx)
 		probers := min(p.lanes, mostProbers)

@@ -65,7 +65,8 @@ func (g *group) part() part {
 	for _, b := range g.blocks {
 		p.span.To = max(p.span.To, b.MaxTime)
 	}
-	p.stored, p.resumed = g.ledger.stored(g.key)
+	p.key = g.key
+	p.stored, p.resumed, p.wasBegun = g.ledger.stored(g.key)
 	return p
 }
 

@@ -22,7 +22,7 @@ const (
 	// LedgerPath/KEY gives a SavedLedger, and takes one by POST. The answer to that is the new Version, or 409 if the old one was another.
 	LedgerPath = "/api/v1/admin/backup/ledger"
 
-	ledgerPeriod, ledgerTimeout = 2 * time.Second, 3 * time.Second
+	ledgerPeriod, ledgerTimeout = 2 * time.Second, 10 * time.Second
 )
 
 // SavedLedger is a ledger as a cluster keeps it. An empty Content stands for none.
@@ -37,10 +37,12 @@ type ledger struct {
 	job  *Job
 	path string // or empty, if the cluster's level has no ledgers
 
+	saving  sync.Mutex // before mu
+	version uint64     // of the cluster's; under saving
+
 	mu      sync.Mutex
 	entries ledgerEntries
 	resumed map[string]int64 // by group, the samples that earlier runs have stored
-	version uint64
 	isDirty bool
 }
 
@@ -117,29 +119,48 @@ func (l *ledger) has(group string, slice int) bool {
 }
 
 // stored returns the samples of a group's listed slices, and how many of those earlier runs have stored.
-func (l *ledger) stored(group string) (stored, resumed int64) {
+func (l *ledger) stored(group string) (stored, resumed int64, wasBegun bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if g := l.entries.Groups[group]; g != nil {
 		stored = g.Stored
 	}
-	return stored, l.resumed[group]
+	resumed, wasBegun = l.resumed[group]
+	return stored, resumed, wasBegun
+}
+
+func (l *ledger) groupLocked(group string) *ledgerGroup {
+	if l.entries.Groups[group] == nil {
+		l.entries.Groups[group] = &ledgerGroup{Slices: new(big.Int)}
+		l.isDirty = true
+	}
+	return l.entries.Groups[group]
+}
+
+// announce saves that a group is about to be written.
+func (l *ledger) announce(ctx context.Context, group string) {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	isNew := l.entries.Groups[group] == nil
+	l.groupLocked(group)
+	l.mu.Unlock()
+	if isNew {
+		l.save(ctx)
+	}
 }
 
 func (l *ledger) add(group string, slice int, stored int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	g := l.entries.Groups[group]
-	if g == nil {
-		g = &ledgerGroup{Slices: new(big.Int)}
-		l.entries.Groups[group] = g
-	}
+	g := l.groupLocked(group)
 	g.Slices.SetBit(g.Slices, slice, 1)
 	g.Stored += stored
 	l.isDirty = true
 }
 
-// moves returns false if no slice is listed, so that any streams may be chosen.
+// moves returns false if no group has been announced, so that any streams may be chosen.
 func (l *ledger) moves() (_ map[tenantStream]unnamedStream, hasBegun bool) {
 	if l == nil {
 		return nil, false
@@ -183,6 +204,8 @@ func (l *ledger) keepSaving(ctx context.Context) (stop func()) {
 
 // save is also for an import that has been interrupted. If it fails, the next one makes up for that.
 func (l *ledger) save(ctx context.Context) {
+	l.saving.Lock()
+	defer l.saving.Unlock()
 	l.mu.Lock()
 	content, err := json.Marshal(l.entries)
 	isDue := l.isDirty && l.path != "" && err == nil

@@ -94,6 +94,7 @@ func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bo
 		return err
 	}
 	err = from(func(p part) error {
+		l.ledger.announce(ctx, p.key)
 		return l.store(ctx, p, func(to sink) sink { return mover{to, moves, isMovable, l.cluster.ReplicaLabels} })
 	})
 	if err != nil {
