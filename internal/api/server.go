@@ -266,7 +266,7 @@ func (s *Server) mountOperations() {
 		s.Mount("GET /metrics", Read, promhttp.HandlerFor(s.cfg.Gatherer, promhttp.HandlerOpts{}))
 	}
 	// The command line is left out, as it may hold secrets.
-	profiles := map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace, "block": profileWaits, "mutex": profileWaits}
+	profiles := map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace, "block": profileBlocking, "mutex": profileMutexes}
 	for name, h := range profiles {
 		s.Mount("GET /debug/pprof/"+name, Admin, h)
 	}
