@@ -70,6 +70,7 @@ func (r *run) readNarrowed(ctx context.Context, p *pass, n *split.Narrowing) err
 	defer func(whole gather.Read) { *rd = whole }(*rd)
 	if narrowed, ok := r.narrowRead(*rd, n, p.answers[n.By].Result.Spread()); ok {
 		*rd = narrowed
+		rd.Series = r.q.leaves[n.Part].narrowed.Load()
 		p.narrowed = n
 		r.e.narrowedJoins.Inc()
 	}

@@ -167,6 +167,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 		}
 		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.e.onNodes(r.now))
 		rd.HadSummary = r.hadSummary(i)
+		rd.Series = r.q.leaves[i].size.Load()
 	}
 	r.narrowing = nil
 	r.narrowing = r.chooseNarrowing()

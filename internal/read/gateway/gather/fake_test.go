@@ -46,8 +46,9 @@ type fleet struct {
 	*gather.Gatherer
 	m      atomic.Pointer[cluster.Map]
 	p      *plan.Plan
-	inUse  bool // its summaries have answered lately
-	ranged bool // its reads are the newest step of a range
+	inUse  bool  // its summaries have answered lately
+	series int64 // that each of its leaves last read
+	ranged bool  // its reads are the newest step of a range
 
 	mu     sync.Mutex
 	behave func(node string) behaviour
@@ -196,7 +197,7 @@ func (f *fleet) read(t *testing.T, metrics ...string) outcome {
 		if f.ranged {
 			cover = leaf.Grid{Start: 0, Step: 1000, N: 2}
 		}
-		q.Reads = append(q.Reads, gather.Read{Leaf: l, Grid: g, Cover: cover, Candidates: f.p.Candidates(l, g, 1000), HadSummary: f.inUse})
+		q.Reads = append(q.Reads, gather.Read{Leaf: l, Grid: g, Cover: cover, Candidates: f.p.Candidates(l, g, 1000), HadSummary: f.inUse, Series: f.series})
 	}
 	var o outcome
 	began := time.Now()

@@ -27,6 +27,21 @@ func simulate(t *testing.T, nodes int, test func(t *testing.T, f *fleet)) {
 	})
 }
 
+func TestAWideInstantOfASummaryAsksEveryWarmReplica(t *testing.T) {
+	simulate(t, 8, func(t *testing.T, f *fleet) {
+		f.summarize(t, "a")
+		for series, nodes := range map[int64]int{1000: 4, 1_000_000: 8} {
+			f.series = series
+			if got := f.mustRead(t, "a").answers[0]; got.Summary == nil {
+				t.Fatal("the summary did not answer")
+			}
+			if sent := f.sent(); len(sent) < nodes || len(sent) > nodes+1 {
+				t.Errorf("%d series went to %v, want %d nodes", series, sent, nodes)
+			}
+		}
+	})
+}
+
 func TestSmallReadsAskFewNodesAndLargeOnesAll(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
 		all := map[string]int{"n0": 1, "n1": 1, "n2": 1}

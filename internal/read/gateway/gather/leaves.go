@@ -62,6 +62,7 @@ type Read struct {
 	SinceAt    time.Time          // no later than when that Answer's read began
 	Mark       Mark               // that Answer's
 	Candidates []*plan.Summary    // from the plan passed to Leaves, best first
+	Series     int64              // that it last read, or 0
 	HadSummary bool               // one has answered it lately
 	Kept       *partial.Kept      // if set, the result may be a partial.Window
 	Window     *partial.Window    // that Kept tells of, or nil
@@ -334,6 +335,8 @@ func (l *leaves) start(i int) *job {
 		if max(rd.Grid.N, rd.Cover.N) > 1 {
 			j.seed = uint64(plan.AffinityOf(rd.Leaf))
 			j.sticky = true
+		} else {
+			j.spread = rd.Series >= wideInstant
 		}
 	case l.q.AttestOnly || l.forView:
 		return nil

@@ -14,6 +14,8 @@ import (
 const (
 	// wideSamples is about where the work of an exact read outweighs two more messages.
 	wideSamples = 200_000
+	// A summary evaluates each series of an instant. From wideInstant series on, that is worth the cores of every warm replica.
+	wideInstant = 50_000
 	// With manyNodes, the shards that share a node are those of a small metric, so a part of them is not worth more frames.
 	manyNodes = 48
 )
