@@ -86,14 +86,16 @@ func (r *Renewal) Finish(p *Pool, live int) {
 	p.SetLive(live)
 }
 
+// These are a little over the bytes of sets that Kubernetes' series have for each.
+const bytesPerPair, bytesPerBase, bytesPerVariant = 24, 128, 64
+
 // expect spares the growth of the tables, for sets with so many bytes.
 func (c *Copier) expect(setBytes int) *Copier {
-	const perPair, perBase, perVariant = 24, 128, 64 // a little over the bytes that Kubernetes' series have for each
 	if !c.samePairs {
-		c.pairs.reserve(min(setBytes/perPair, cachedPairs))
+		c.pairs.reserve(min(setBytes/bytesPerPair, cachedPairs))
 	}
-	c.bases.reserve(setBytes / perBase)
-	c.variants.reserve(setBytes / perVariant)
+	c.bases.reserve(setBytes / bytesPerBase)
+	c.variants.reserve(setBytes / bytesPerVariant)
 	return c
 }
 

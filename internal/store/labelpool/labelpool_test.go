@@ -201,6 +201,7 @@ func FuzzRestore(f *testing.F) {
 	stored = saver.Added
 	f.Add(stored.Pairs, stored.Sets, ref.Base, ref.Variant)
 	f.Add(stored.Pairs, stored.Sets, ref.Variant-1, ref.Variant)
+	f.Add(stored.Pairs, stored.Sets, ref.Base, ref.Base+1)
 	f.Add(stored.Pairs[:5], stored.Sets, ref.Base, ref.Variant)
 	f.Fuzz(func(t *testing.T, pairs, sets []byte, base, variant uint32) {
 		var p Pool

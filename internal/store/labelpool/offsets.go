@@ -48,12 +48,3 @@ func (m *offsets) reserve(n int) {
 		}
 	}
 }
-
-// all visits the offsets and their values, in any order.
-func (m *offsets) all(visit func(at, value int) bool) {
-	for _, c := range m.cells {
-		if c.key != 0 && !visit(c.key-1, c.value) {
-			return
-		}
-	}
-}

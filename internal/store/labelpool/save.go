@@ -2,6 +2,8 @@ package labelpool
 
 import (
 	"encoding/binary"
+	"maps"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -45,12 +47,16 @@ type Saver struct {
 	// place in to.
 	isSaved    []uint64
 	before, to []uint32
-	lastBase   struct{ from, to uint32 } // from is 1 more than an offset
+	// fresh has 1 more than the place of each set by which the Text has grown, by its offset from there. revived has the places
+	// of older sets that no series had last time.
+	fresh    []uint32
+	revived  map[uint32]uint32
+	lastBase struct{ from, to uint32 } // from is 1 more than an offset
 }
 
 // NewSaver takes what an earlier Saver of the same Text has saved. The Text may have grown since.
 func NewSaver(from Text, earlier Saved) *Saver {
-	s := &Saver{earlier: earlier, isSaved: make([]uint64, len(from.Sets)/64+1)}
+	s := &Saver{earlier: earlier, isSaved: make([]uint64, earlier.textBytes/64+1), revived: map[uint32]uint32{}}
 	s.copier = Copier{from: from, to: s}
 	s.to = make([]uint32, 0, len(earlier.places)/2)
 	for from, to := range earlier.each {
@@ -65,7 +71,8 @@ func NewSaver(from Text, earlier Saved) *Saver {
 	const pairBytes = 3 // for each byte of sets, in Kubernetes' series
 	setBytes := len(from.Sets) - earlier.textBytes
 	s.Added = Stored{Pairs: make([]byte, 0, pairBytes*setBytes), Sets: make([]byte, 0, setBytes)}
-	s.copier.expect(setBytes)
+	s.fresh = make([]uint32, setBytes)
+	s.copier.pairs.reserve(setBytes / bytesPerPair)
 	return s
 }
 
@@ -74,7 +81,8 @@ func (s *Saver) Save(r Ref) Ref {
 	if s.lastBase.from != r.Base+1 {
 		to, known := s.find(r.Base)
 		if !known {
-			to = s.copier.base(r.Base)
+			to = s.copier.copyBase(r.Base)
+			s.note(r.Base, to)
 		}
 		s.lastBase.from = r.Base + 1
 		s.lastBase.to = to
@@ -82,39 +90,40 @@ func (s *Saver) Save(r Ref) Ref {
 	if r.Variant == 0 {
 		return Ref{Base: s.lastBase.to}
 	}
-	if to, known := s.find(r.Variant - 1); known {
-		return Ref{Base: s.lastBase.to, Variant: to + 1}
+	to, known := s.find(r.Variant - 1)
+	if !known {
+		to = s.copier.copyVariant(r.Variant) - 1
+		s.note(r.Variant-1, to)
 	}
-	return Ref{Base: s.lastBase.to, Variant: s.copier.variant(r.Variant)}
+	return Ref{Base: s.lastBase.to, Variant: to + 1}
 }
 
 func (s *Saver) find(from uint32) (to uint32, known bool) {
+	if at := int(from) - s.earlier.textBytes; at >= 0 {
+		return s.fresh[at] - 1, s.fresh[at] != 0
+	}
 	word, bit := s.isSaved[from/64], uint64(1)<<(from%64)
 	if word&bit == 0 {
-		return 0, false
+		to, known = s.revived[from]
+		return to, known
 	}
 	return s.to[int(s.before[from/64])+bits.OnesCount64(word&(bit-1))], true
 }
 
+func (s *Saver) note(from, to uint32) {
+	if at := int(from) - s.earlier.textBytes; at >= 0 {
+		s.fresh[at] = to + 1
+	} else {
+		s.revived[from] = to
+	}
+}
+
 // Saved returns the earlier sets and the added ones.
 func (s *Saver) Saved() Saved {
-	out := s.earlier
-	out.textBytes = len(s.copier.from.Sets)
-	out.PairBytes += len(s.Added.Pairs)
-	out.SetBytes += len(s.Added.Sets)
 	if len(s.Added.Sets) == 0 {
-		return out
+		return s.earlier
 	}
-	added := make([]uint64, 0, s.copier.bases.taken+s.copier.variants.taken) // from, and below that to
-	for from, to := range s.copier.bases.all {
-		added = append(added, uint64(from)<<32|uint64(to))
-	}
-	for from, to := range s.copier.variants.all {
-		added = append(added, uint64(from-1)<<32|uint64(to-1))
-	}
-	slices.Sort(added)
-
-	places := make([]byte, 0, len(out.places)+4*len(added))
+	places := make([]byte, 0, len(s.earlier.places)+len(s.fresh)/8)
 	var last struct{ from, to uint32 }
 	add := func(from, to uint32) {
 		places = binary.AppendUvarint(places, uint64(from-last.from))
@@ -122,18 +131,26 @@ func (s *Saver) Saved() Saved {
 		last.from = from
 		last.to = to
 	}
-	addBefore := func(end uint64) {
-		for ; len(added) > 0 && added[0]>>32 < end; added = added[1:] {
-			add(uint32(added[0]>>32), uint32(added[0]))
+	revived := slices.Sorted(maps.Keys(s.revived))
+	addRevivedBefore := func(end uint32) {
+		for ; len(revived) > 0 && revived[0] < end; revived = revived[1:] {
+			add(revived[0], s.revived[revived[0]])
 		}
 	}
 	for from, to := range s.earlier.each {
-		addBefore(uint64(from))
+		addRevivedBefore(from)
 		add(from, to)
 	}
-	addBefore(1 << 32)
-	out.places = slices.Clone(places)
-	return out
+	addRevivedBefore(math.MaxUint32)
+	for at, to := range s.fresh {
+		if to != 0 {
+			add(uint32(s.earlier.textBytes+at), to-1)
+		}
+	}
+	return Saved{
+		PairBytes: s.earlier.PairBytes + len(s.Added.Pairs), SetBytes: s.earlier.SetBytes + len(s.Added.Sets),
+		textBytes: len(s.copier.from.Sets), places: slices.Clone(places),
+	}
 }
 
 func (s *Saver) addPair(item []byte) int {
