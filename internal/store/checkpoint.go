@@ -28,6 +28,7 @@ type capture struct {
 	limbo     limboLog
 	retirees  []*retiree
 	unflushed int64
+	hasPairs  bool
 	demand    tailDemand
 	earlier   earlierLabels
 	saved     *seriesWriter
@@ -155,7 +156,7 @@ func (sh *Shard) freeze(room *liveSet) (*capture, error) {
 	if sh.err != nil {
 		return nil, sh.err
 	}
-	c := &capture{frozen: sh.arena.Freeze(), extras: sh.extras, limbo: sh.limboLog, unflushed: sh.unflushed}
+	c := &capture{frozen: sh.arena.Freeze(), extras: sh.extras, limbo: sh.limboLog, unflushed: sh.unflushed, hasPairs: sh.replicas.HasNames()}
 	sh.limboLog = limboLog{}
 	sh.generation++
 	for _, key := range sh.sourceKeys {

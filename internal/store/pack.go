@@ -41,6 +41,9 @@ func (c *capture) packInMemory() (*segment.Segment, error) {
 func (c *capture) pack(out io.Writer) error {
 	p := &packer{capture: c, w: segment.NewWriter(out)}
 	p.w.Expect(len(c.written))
+	if c.hasPairs {
+		p.w.FilterRecords()
+	}
 	var clock yield.Clock
 	series := c.sortByStrip()
 	for i := range series.strips {

@@ -177,3 +177,29 @@ func TestDamageToAKeyIndexHidesNoSeries(t *testing.T) {
 		}
 	}
 }
+
+func TestAFilterOfRecordsOutlastsAMergeAndSparesTheirTable(t *testing.T) {
+	rows := entries(2000)
+	slices.SortFunc(rows, func(a, b Entry) int { return a.Key.Compare(b.Key) })
+	filtered := write(t, func(w *Writer) {
+		w.FilterRecords()
+		for _, e := range rows[:1000] {
+			w.Add(e.Key.Variant(7), &block.Samples{T: []int64{1}, V: []float64{1}})
+		}
+	})
+	s := build(t, func(out io.Writer) error { return Merge(t.Context(), out, []*Segment{filtered}, MergeOptions{}) })
+	for _, e := range rows[:1000] {
+		var variants []uint32
+		require.NoError(t, s.Variants(e.Key, func(n uint32) { variants = append(variants, n) }))
+		require.Equal(t, []uint32{7}, variants)
+	}
+
+	clear(s.records.checksums) // So each search of the table fails.
+	searched := 0
+	for _, e := range rows[1000:] {
+		if s.Span(e.Key, new(NoTimes())) != nil || s.Variants(e.Key, func(uint32) {}) != nil {
+			searched++
+		}
+	}
+	require.Less(t, searched, 30)
+}

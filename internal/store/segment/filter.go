@@ -4,12 +4,13 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
 )
 
 // A shard looks for each new series in its files, while writes wait. Their record tables are too large to stay in memory. A Bloom
-// filter takes a twelfth of the size, and rules out 99% of absent series in one cache line. A stub has one of its record table, and
-// a catalog one of its retired series.
+// filter takes a twelfth of the size, and rules out 99% of absent series in one cache line. A catalog has one of its retired series.
+// No catalog lists a replica's streams, so a file that may have those has one of its record table, and so does a stub.
 
 const (
 	filterBlockSize = cacheLine
@@ -72,4 +73,37 @@ func (f filter) rulesOut(k Key) bool {
 		present &= line[bit/8] >> (bit % 8)
 	}
 	return present == 0 && isWholeLine(line)
+}
+
+// recordFilterField has the offset and the length of the filter of a record table, in a file that is no stub.
+const recordFilterField = wire.Optional + 842
+
+// FilterRecords gives the file a filter of its record table.
+func (w *Writer) FilterRecords() { w.filtersRecords = true }
+
+// addRecordFilter writes it, and returns its offset and its length.
+func (w *Writer) addRecordFilter() (section []byte) {
+	f := newFilter(&table{entries: w.records})
+	w.alignToCacheLine()
+	section = w.appendOffset(nil, w.size())
+	w.write(f)
+	return binary.LittleEndian.AppendUint32(section, uint32(len(f)))
+}
+
+// openRecordFilter reads what addRecordFilter has returned.
+func (s *Segment) openRecordFilter(in *block.Input) error {
+	file := block.NewInput(s.data)
+	file.Take(int(in.Uint32()))
+	s.recordFilter = file.Take(int(in.Uint32()))
+	if in.Err() != nil || file.Err() != nil || !areLines(s.recordFilter) {
+		return block.ErrCorrupt
+	}
+	return nil
+}
+
+func areLines(data []byte) bool { return len(data) > 0 && len(data)%cacheLine == 0 }
+
+// lacksVariants reports whether the file is known to have no samples of any variant of a key.
+func (s *Segment) lacksVariants(k Key) bool {
+	return s.recordFilter != nil && s.recordFilter.rulesOut(k)
 }

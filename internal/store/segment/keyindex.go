@@ -105,7 +105,6 @@ func (s *Segment) openKeyIndex(section []byte) error {
 	x.filter = file.Take(int(in.Uint32()))
 	x.lines = file.Take(int(in.Uint32()))
 	x.pageBits = in.Byte()
-	areLines := func(part []byte) bool { return len(part) > 0 && len(part)%cacheLine == 0 }
 	if in.Err() != nil || file.Err() != nil || !areLines(x.filter) || !areLines(x.lines) {
 		return block.ErrCorrupt
 	}

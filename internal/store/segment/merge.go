@@ -27,6 +27,7 @@ type MergeOptions struct {
 // Merge writes one segment that holds the inputs' samples and retired series. The newest input comes last.
 func Merge(ctx context.Context, out io.Writer, inputs []*Segment, opts MergeOptions) error {
 	w := NewWriter(out)
+	w.filtersRecords = slices.ContainsFunc(inputs, func(s *Segment) bool { return s.recordFilter != nil })
 	retired, err := w.addAll(ctx, inputs, opts)
 	if err != nil {
 		return err

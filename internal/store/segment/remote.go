@@ -27,7 +27,6 @@ type remote struct {
 	object          []byte
 	masked          bool
 	parts, holdings table
-	filter          filter
 	source          Source
 	digests         []byte // in the order of the record table
 }
@@ -55,11 +54,8 @@ func (s *Segment) openRemote(section []byte) error {
 			return file.Err()
 		}
 	}
-	file := block.NewInput(s.data)
-	file.Take(int(in.Uint32()))
-	s.remote.filter = file.Take(int(in.Uint32()))
-	if len(s.remote.filter) < filterBlockSize {
-		return block.ErrCorrupt
+	if err := s.openRecordFilter(&in); err != nil {
+		return err
 	}
 	s.remote.object = slices.Clone(in.Take(in.Len()))
 	return in.Err()
@@ -114,7 +110,7 @@ func (s *Segment) holding(i int, room lives) (h holding, _ error) {
 
 // find returns a series' entry in a stub's record table, or -1.
 func (s *Segment) find(k Key) (int, error) {
-	if s.remote.filter.rulesOut(k) {
+	if s.lacksVariants(k) {
 		return -1, nil
 	}
 	i := s.records.search(k)

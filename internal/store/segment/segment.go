@@ -49,6 +49,7 @@ type Segment struct {
 	records, pages table
 	catalogBytes   int64 // about
 	labels         labelIndex
+	recordFilter   filter                   // or nil
 	keys           atomic.Pointer[keyIndex] // nil if the file has none, until one is needed
 	totals         totalsSection
 	remote         *remote  // nil unless it is a stub
@@ -159,6 +160,11 @@ func (s *Segment) readSections(sections []byte) error {
 			}
 		case compressedPagesField:
 			r.Uvarint()
+		case recordFilterField:
+			in := block.NewInput(r.Rest())
+			if err := s.openRecordFilter(&in); err != nil {
+				return err
+			}
 		case keyIndexField:
 			if err := s.openKeyIndex(r.Rest()); err != nil {
 				return err
@@ -217,6 +223,9 @@ func (s *Segment) withSeries(k Key, in Range, inRecord recordVisitor, inStrip la
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	if s.remote != nil {
 		return s.withRemoteSeries(k, in, inRecord, inStrip)
+	}
+	if in == AllTimes() && s.lacksVariants(k) { // as for a new series. Readers mostly ask for what is there.
+		return nil
 	}
 	i := s.records.search(k)
 	if i == s.records.len() || s.records.key(i) != k {

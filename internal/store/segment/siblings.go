@@ -15,7 +15,7 @@ func (k Key) firstVariant() Key { return k.Variant(uint32(k.Lo)) }
 // Variants visits each n for which k.Variant(n) has samples here. One may be the key of an unrelated series.
 func (s *Segment) Variants(k Key, visit func(n uint32)) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
-	if s.remote != nil && s.remote.filter.rulesOut(k) {
+	if s.lacksVariants(k) {
 		return nil
 	}
 	first := s.records.search(k.firstVariant())

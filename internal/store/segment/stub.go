@@ -62,11 +62,7 @@ func (w *stubWriter) finish(object, parts []byte, totals totalsSection, retired 
 		section = binary.LittleEndian.AppendUint32(section, uint32(len(entries)/entrySize))
 		w.addTable(entries)
 	}
-	filter := newFilter(&table{entries: w.records})
-	w.alignToCacheLine()
-	section = w.appendOffset(section, w.size())
-	section = binary.LittleEndian.AppendUint32(section, uint32(len(filter)))
-	w.write(filter)
+	section = append(section, w.addRecordFilter()...)
 	w.sections = remoteField.AppendBytes(nil, append(section, object...))
 	if len(w.digests) > 0 {
 		w.sections = digestsField.AppendBytes(w.sections, w.digests)

@@ -33,6 +33,7 @@ type Writer struct {
 	span, retired  Range
 	samples        int64
 	dense, repacks bool
+	filtersRecords bool
 	parts          *partWriter   // nil unless the samples are for a bucket
 	totals         *totalsWriter // nil until there is a row
 	sections       []byte        // beyond those of every segment
@@ -182,6 +183,9 @@ func (w *Writer) finish(retired catalogSource) (err error) {
 	ofCatalog, err := w.addCatalog(retired)
 	if err != nil {
 		return err
+	}
+	if w.filtersRecords {
+		w.sections = recordFilterField.AppendBytes(w.sections, w.addRecordFilter())
 	}
 	fences := w.addFences()
 	var footer []byte
