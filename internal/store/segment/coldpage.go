@@ -1,17 +1,14 @@
 package segment
 
 import (
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
 )
 
 // A page of a catalog shrinks to a third when it is compressed, since a pod's labels repeat each other and siblings' codes do too.
-// It then takes 5 µs longer to read, so a merge spares the pages of the last hour, which rules and most panels read. Entropy coding
-// would double that time, and save a twentieth.
+// It then takes 5 µs longer to read, so a merge spares the pages of the last hour, which rules and most panels read.
 
 const (
 	// compressedPagesField is set if any page is compressed, so that release 0.5.0 refuses the file.
@@ -22,24 +19,12 @@ const (
 	coldAfter = 3600_000
 )
 
-// Only bad options make these constructors fail.
-var (
-	pageEncoders = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(128<<10), zstd.WithLowerEncoderMem(true), zstd.WithNoEntropyCompression(true))
-		return e
-	}}
-	pageDecoders = sync.Pool{New: func() any {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(4<<30))
-		return d
-	}}
-)
-
 // compressPage appends a page compressed, and reports whether that has saved much.
 func compressPage(dst, body []byte) (_ []byte, isWorthIt bool) {
-	e := pageEncoders.Get().(*zstd.Encoder)
-	defer pageEncoders.Put(e)
-	dst = e.EncodeAll(body, append(dst, compressedMark, body[0]))
+	if s2.MaxEncodedLen(len(body)) < 0 {
+		return dst, false
+	}
+	dst = append(append(dst, compressedMark, body[0]), s2.EncodeBetter(nil, body)...)
 	return dst, 3*len(dst) < 2*len(body)
 }
 
@@ -52,9 +37,7 @@ func (s *Segment) pageBody(i int) ([]byte, error) {
 	if err != nil || len(body) < 2 || body[0] != compressedMark {
 		return body, err
 	}
-	d := pageDecoders.Get().(*zstd.Decoder)
-	defer pageDecoders.Put(d)
-	if body, err = d.DecodeAll(body[2:], nil); err != nil {
+	if body, err = s2.Decode(nil, body[2:]); err != nil {
 		return nil, block.ErrCorrupt
 	}
 	return body, nil
