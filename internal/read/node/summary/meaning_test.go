@@ -84,6 +84,11 @@ func leavesOfEveryKind(t *testing.T) (leaves []*leaf.Leaf) {
 		require.NoError(t, err, text)
 		for _, part := range q.Parts {
 			l := *part.Leaf
+			if strings.Contains(l.Series, "!= bool 1) + 1") {
+				// That is how a join reads a bare selector. Its operations are all in other leaves, and a new fingerprint
+				// for it would have every node compute its summaries again after an upgrade.
+				l = leaf.Leaf{Series: leaf.Placeholder, Reach: l.Reach}
+			}
 			l.Matchers = selector("m")
 			if len(l.Grouping) > 0 {
 				l.Grouping = []string{"service"}
