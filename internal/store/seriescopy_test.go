@@ -46,6 +46,7 @@ type busyShard struct {
 	firstPod  int
 	now       int64
 	withPairs bool
+	everLive  map[segment.Key]bool
 }
 
 const busyPods, busySiblings = 1500, 6
@@ -95,8 +96,24 @@ func (b *busyShard) sweep() {
 	b.apply(batch.Sweep(0))
 }
 
+// requireRetiredToBeKnown checks that limbo or a catalog has each of some series that has retired since, with samples.
+func (b *busyShard) requireRetiredToBeKnown(earlier map[uint32]savedFacts) {
+	for _, s := range earlier {
+		if !s.isStream && s.newest != noSamples {
+			b.everLive[s.key] = true
+		}
+	}
+	b.reading(func() {
+		for key := range b.everLive {
+			if b.inMemory(key).series == nil && !b.mayBeListed(key) {
+				b.t.Errorf("series %v is lost", key)
+			}
+		}
+	})
+}
+
 func TestACheckpointHasTheSeriesOfItsInstantThoughEntriesGoOn(t *testing.T) {
-	b := &busyShard{Shard: emptyShard(t), t: t, r: suite.Rand(t), now: 1e6}
+	b := &busyShard{Shard: emptyShard(t), t: t, r: suite.Rand(t), now: 1e6, everLive: map[segment.Key]bool{}}
 	b.write(1)
 	var inPieces, withEarlierLabels int
 	for round := range 14 {
@@ -105,6 +122,7 @@ func TestACheckpointHasTheSeriesOfItsInstantThoughEntriesGoOn(t *testing.T) {
 		b.write(1)
 		b.sweep()
 		want, position := factsOf(&b.live), b.Position()
+		b.disk.Lock() // as Checkpoint does. A merge would otherwise drop the new file.
 		c, err := b.freeze(b.roomForSeries())
 		require.NoError(t, err)
 		b.copySeries(c, func() {
@@ -120,11 +138,13 @@ func TestACheckpointHasTheSeriesOfItsInstantThoughEntriesGoOn(t *testing.T) {
 			withEarlierLabels++
 		}
 		p, err := b.save(c)
+		b.disk.Unlock()
 		require.NoError(t, err)
 		saved, err := b.store.unpackState(p.state)
 		require.NoError(t, err)
 		require.Equal(t, position, saved.history.Last)
 		require.Equal(t, want, factsOf(&saved.live), "round %d", round)
+		b.requireRetiredToBeKnown(want)
 		if round%4 != 1 { // Labels must be taken over from the published checkpoint, not from the last.
 			require.NoError(t, (&Checkpoint{position, b.Shard, &p}).Publish())
 		}
