@@ -37,7 +37,7 @@ func (v Vitals) EndsAt() int64 { return v.Newest + silenceOf(v.Gap).Milliseconds
 
 // Behind reports whether samples of the series are still coming at the time now, however old they are.
 func (v Vitals) Behind(now time.Time) bool {
-	return !v.Stale && v.Oldest <= v.Newest && v.Heard >= now.Add(-silenceOf(v.Gap)).UnixMilli()
+	return !v.Stale && v.Oldest <= v.Newest && v.Heard >= now.UnixMilli()-silenceOf(v.Gap).Milliseconds()
 }
 
 // stays returns how long after its newest sample a series that came on time retires at the latest: at either pace of

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/common/model"
 
 	"harborline.example/tidemark/internal/batch"
-	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -159,21 +158,23 @@ func (sh *Shard) touch(slot uint32) {
 // recount brings the counts up to date with the touched series.
 func (sh *Shard) recount(now time.Time) {
 	c := &sh.counts
+	j := judge{now: now}
 	for _, slot := range c.touched {
 		if sh.live.inSlot(slot) == nil { // It has retired since.
 			continue
 		}
 		sh.live.tallyAt(slot).touched = false
 		v := sh.recalledTimesOf(slot)
-		isBorn := sh.live.tallyAt(slot).standing == 0 && !v.isHistory(now)
-		sh.eachStanding(slot, v, now, func(member uint32, to standing) { sh.setStanding(member, to, isBorn) })
-		c.late = sh.appendLate(c.late, slot, v, now)
+		found := j.of(v)
+		isBorn := sh.live.tallyAt(slot).standing == 0 && !found.isHistory
+		sh.eachStanding(slot, found.standing, now, func(member uint32, to standing) { sh.setStanding(member, to, isBorn) })
+		c.late = sh.appendLate(c.late, slot, found, &c.lastGroup)
 	}
 	if len(c.changes)+len(c.late) > 0 {
 		sh.measureSeries()
 		c.publish()
 	}
-	c.touched = nil
+	c.touched = emptied(c.touched)
 	c.lastGroup = groupOfBase{}
 }
 
@@ -192,13 +193,22 @@ func (c *counts) publish() {
 	if c.counter != nil {
 		c.counter(c.changes, c.late)
 	}
-	c.changes = nil
-	c.late = nil
+	c.changes = emptied(c.changes)
+	c.late = emptied(c.late)
 }
 
-// eachStanding visits a series and its live streams, with the standing that each should have. v is the series' timesOf.
-func (sh *Shard) eachStanding(slot uint32, v Vitals, now time.Time, visit func(uint32, standing)) {
-	visit(slot, v.standing(now))
+// emptied keeps a short list's memory for the next entry. A node has too many shards to keep a long one for each.
+func emptied[T any](list []T) []T {
+	const short = 128
+	if cap(list) > short {
+		return nil
+	}
+	return list[:0]
+}
+
+// eachStanding visits a series and its live streams, with the standing that each should have. own is the series' own.
+func (sh *Shard) eachStanding(slot uint32, own standing, now time.Time, visit func(uint32, standing)) {
+	visit(slot, own)
 	if !sh.live.at(slot).is(replicated) {
 		return
 	}
@@ -219,38 +229,6 @@ func (sh *Shard) eachStanding(slot uint32, v Vitals, now time.Time, visit func(u
 		}
 		visit(stream, to)
 	}
-}
-
-func (v Vitals) standing(now time.Time) standing {
-	s := isResident
-	if !v.Stale && max(v.Newest, v.Heard) >= now.Add(-maxSilence).UnixMilli() {
-		s |= isCounted
-		if v.Oldest == v.Newest {
-			s |= isNewborn
-		}
-		if v.Newest < now.Add(-maxSilence).UnixMilli() {
-			s |= isOverdue
-		}
-	}
-	if v.Loaded {
-		return s
-	}
-	if v.isActive(now) {
-		s |= isActive
-		if v.Newest < now.Add(-maxSilence).UnixMilli() {
-			s |= isBehind
-		}
-	}
-	if v.Newest < now.Add(-retireAfter*MaxSweepEvery).UnixMilli() {
-		s |= isOld
-	}
-	return s | isLive
-}
-
-func (v Vitals) isActive(now time.Time) bool { return !v.Ended(now) || v.Behind(now) }
-
-func (v Vitals) isHistory(now time.Time) bool {
-	return v.Oldest <= v.Newest && batch.Span{Newest: v.Newest, Loaded: v.Loaded}.Historical(now)
 }
 
 // setStanding moves a live slot between counts. The next recount publishes that.
@@ -277,7 +255,7 @@ func (sh *Shard) setStanding(slot uint32, to standing, isBorn bool) {
 	if count == (Count{}) {
 		return
 	}
-	change, changes := Change{sh.changedGroup(slot), count, isBorn}, sh.counts.changes
+	change, changes := Change{sh.groupAt(slot, &sh.counts.lastGroup), count, isBorn}, sh.counts.changes
 	if last := len(changes) - 1; last >= 0 && changes[last].Group == change.Group && changes[last].Born == isBorn {
 		changes[last].Count = changes[last].Plus(count, 1)
 	} else {
@@ -285,24 +263,25 @@ func (sh *Shard) setStanding(slot uint32, to standing, isBorn bool) {
 	}
 }
 
-// groupAt goes by a series' base, since those that share one have one job.
-func (sh *Shard) groupAt(slot uint32) Group {
-	c := sh.live.cohortAt(slot)
-	return groupOf(sh.live.metrics[c.metric].name, sh.live.pool.Get(labelpool.Ref{Base: c.base}, model.JobLabel))
-}
-
-// groupOfBase holds until the next recount, which comes before the pool is renewed.
+// groupOfBase is the last answer of groupAt. It holds until the pool is renewed, which comes only after a recount.
 type groupOfBase struct {
 	Group
 	base uint32 // 1 more than in labelpool.Ref, or 0
 }
 
-// changedGroup is groupAt for setStanding, which mostly gets siblings in a row.
-func (sh *Shard) changedGroup(slot uint32) Group {
-	last := &sh.counts.lastGroup
-	if base := sh.live.cohortAt(slot).base + 1; last.base != base {
-		*last = groupOfBase{sh.groupAt(slot), base}
+// groupAt goes by a series' base, since those that share one have one job. Its callers mostly give it siblings in a row.
+func (sh *Shard) groupAt(slot uint32, last *groupOfBase) Group {
+	c := sh.live.cohortAt(slot)
+	if last.base == c.base+1 {
+		return last.Group
 	}
+	m := sh.live.metrics[c.metric]
+	likely := int(m.jobPosition.Load())
+	job, position := sh.live.pool.GetNear(c.base, model.JobLabel, likely)
+	if position != likely {
+		m.jobPosition.Store(int32(position))
+	}
+	*last = groupOfBase{groupOf(m.name, job), c.base + 1}
 	return last.Group
 }
 
@@ -318,26 +297,18 @@ func (c *counts) wantsLate() bool {
 	return c.counter != nil && (c.skipsLate == nil || !c.skipsLate())
 }
 
-// appendLate appends a series if it is Late. v is its timesOf.
-func (sh *Shard) appendLate(dst []Late, slot uint32, v Vitals, now time.Time) []Late {
-	if v.Oldest > v.Newest || !v.Ended(now) || !sh.counts.wantsLate() {
+// appendLate appends a series if it is Late. Siblings in a row become one.
+func (sh *Shard) appendLate(dst []Late, slot uint32, found *finding, last *groupOfBase) []Late {
+	if !found.isLate || !sh.counts.wantsLate() {
 		return dst
 	}
-	late := Late{Weight: int64(sh.live.tallyAt(slot).weight), EndsAt: math.MaxInt64, RetiresAt: math.MaxInt64}
-	if endsAt := v.Newest + maxSilence.Milliseconds(); endsAt < now.UnixMilli() && v.standing(now)&isCounted != 0 {
-		late.EndsAt = endsAt
-	}
-	// A series is an excuse only for as long as retiring takes. History always is, since no more gets in while room is short.
-	for _, stay := range v.stays() {
-		if v.isHistory(now) || max(v.Heard, v.Opened) >= now.Add(-stay).UnixMilli() {
-			late.RetiresAt = v.Newest + stay.Milliseconds()
-			break
-		}
-	}
-	if min(late.EndsAt, late.RetiresAt) >= now.UnixMilli() {
+	late := Late{Group: sh.groupAt(slot, last), EndsAt: found.endsAt, RetiresAt: found.retiresAt}
+	weight := int64(sh.live.tallyAt(slot).weight)
+	if n := len(dst) - 1; n >= 0 && dst[n] == (Late{late.Group, dst[n].Weight, late.EndsAt, late.RetiresAt}) {
+		dst[n].Weight += weight
 		return dst
 	}
-	late.Group = sh.groupAt(slot)
+	late.Weight = weight
 	return append(dst, late)
 }
 
@@ -378,6 +349,8 @@ func (sh *Shard) Review(now time.Time) {
 // reviewFrom appends the series of one run whose standing is out of date, and those of the others that are Late.
 func (sh *Shard) reviewFrom(from uint32, now time.Time, changed []uint32, late []Late) ([]uint32, []Late) {
 	nowMillis := now.UnixMilli()
+	j := judge{now: now}
+	var group groupOfBase
 	for slot := from; slot < min(from+reviewRun, sh.live.slots()); slot++ {
 		s := sh.live.inSlot(slot)
 		if s == nil || s.is(aStream) {
@@ -387,14 +360,14 @@ func (sh *Shard) reviewFrom(from uint32, now time.Time, changed []uint32, late [
 		if isPlain && s.newest+silenceOf(s.gap).Milliseconds() >= nowMillis { // nearly all
 			continue
 		}
-		v, isOutdated := sh.recalledTimesOf(slot), false
-		sh.eachStanding(slot, v, now, func(member uint32, to standing) {
+		found, isOutdated := j.of(sh.recalledTimesOf(slot)), false
+		sh.eachStanding(slot, found.standing, now, func(member uint32, to standing) {
 			isOutdated = isOutdated || sh.live.tallyAt(member).standing != to
 		})
 		if isOutdated {
 			changed = append(changed, slot)
 		} else {
-			late = sh.appendLate(late, slot, v, now)
+			late = sh.appendLate(late, slot, found, &group)
 		}
 	}
 	return changed, late

@@ -291,6 +291,40 @@ func BenchmarkReview(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/series, "ns/series")
 }
 
+// BenchmarkOutage has containers' series fall silent. It times the review that finds that, and one that only finds them late again.
+func BenchmarkOutage(b *testing.B) {
+	const series, siblings = 900_000, 9
+	sh, now := storetest.New(b), time.Now()
+	var lateReports int
+	sh.SetCounter(func(_ []store.Change, late []store.Late) { lateReports += len(late) })
+	for scrape := range int64(2) {
+		sh.Write(func(w *batch.Builder) {
+			for i := range series {
+				pod := i / siblings
+				w.Float(w.Define(labels.FromStrings(
+					"__name__", "m", "container", "app", "id", fmt.Sprintf("/kubepods/%0100d", pod), "image", fmt.Sprint("image-", pod/7),
+					"instance", fmt.Sprint("10.0.", pod), "job", "cadvisor", "state", fmt.Sprint(i%siblings),
+				)), now.UnixMilli()-600_000+30_000*scrape, 1)
+			}
+		})
+	}
+	timed := func(at time.Time) time.Duration {
+		began := cpuTime(b)
+		sh.Review(at)
+		return cpuTime(b) - began
+	}
+	var changing, repeating time.Duration
+	for b.Loop() {
+		sh.Review(now)
+		changing += timed(now.Add(6 * time.Minute))
+		lateReports = 0
+		repeating += timed(now.Add(6 * time.Minute))
+	}
+	b.ReportMetric(float64(changing)/float64(b.N)/series, "first-ns/series")
+	b.ReportMetric(float64(repeating)/float64(b.N)/series, "again-ns/series")
+	b.ReportMetric(float64(lateReports)/series, "reports/series")
+}
+
 func TestAShardThatReplaysIsCountedOnceAndAsIfItHadNot(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		sh := storetest.New(t)

@@ -187,6 +187,27 @@ func (t *Text) Get(r Ref, label string) string {
 	return ""
 }
 
+// GetNear is Get for a base, and also returns the label's position. It tries a likely position first: each name that Get
+// compares is a cache miss, and a container has five labels before its job.
+func (t *Text) GetNear(base uint32, label string, likely int) (value string, position int) {
+	n, offsets := uvarint(t.Sets[base:])
+	for i, rest := 0, offsets; i <= likely && likely < n; i++ {
+		var at int
+		at, rest = uvarint(rest)
+		if i == likely && t.name(at) == label {
+			return t.value(at), likely
+		}
+	}
+	for i := range n {
+		var at int
+		at, offsets = uvarint(offsets)
+		if t.name(at) == label {
+			return t.value(at), i
+		}
+	}
+	return "", likely
+}
+
 // Replacement returns the value that a variant gives a label, or false if it leaves that of the base.
 func (t *Text) Replacement(variant uint32, label string) (string, bool) {
 	if variant == 0 {

@@ -36,6 +36,7 @@ type seriesLimit struct {
 	refusal   atomic.Pointer[refusal]
 	refused   prometheus.Counter
 	peers     peerCeilings
+	batches   sync.Pool // of *batch.Batch
 	toldAt    time.Time // see tellRefusals
 
 	// mu is taken under a shard's lock and under Host.mu, so its holder must wait for neither.
@@ -147,7 +148,11 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline, 
 			return entry, nil, r
 		}
 	}
-	var b batch.Batch
+	b, ok := l.batches.Get().(*batch.Batch) // The samples of an entry with one new series would otherwise be a quarter of a node's garbage.
+	if !ok {
+		b = new(batch.Batch)
+	}
+	defer l.batches.Put(b)
 	if err := b.Decode(entry); err != nil {
 		panic(fmt.Sprintf("an entry passed Check but not Decode: %v", err))
 	}
