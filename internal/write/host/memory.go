@@ -16,8 +16,8 @@ const (
 	measurePart = 256
 	// The published limit moves in steps of this part, so that the controller need not hear of each new series.
 	limitStep = 128
-	// When many series retire, the labels' text is copied to a new dictionary and to checkpoints while the old one is still in use.
-	textCopies = 2
+	// When many series retire, the labels' text is copied to a new dictionary while the old one is still in use.
+	textCopies = 1
 	// A node that is tight collects this often, or it would not learn for minutes that memory has been freed.
 	tightCollectEvery = 5 * time.Second
 	// A wave of retired series takes this part of the memory, at about retireeBytes each, and has at least leastWave.

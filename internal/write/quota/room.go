@@ -22,7 +22,7 @@ func FixedRoom(limit int64) Room {
 
 // Shares of a node's memory, in percent.
 const (
-	countedPercent  = 33
+	countedPercent  = 40
 	residentPercent = 60
 	// The collector works hard from 90%. The gap is for the least that queries and summaries get, and for garbage.
 	mostPercent = 75

@@ -13,11 +13,11 @@ import (
 
 const gib = 1 << 30
 
-func TestTheLimitIsAThirdOfTheMemoryWhateverASeriesTakes(t *testing.T) {
+func TestTheLimitIsTwoFifthsOfTheMemoryWhateverASeriesTakes(t *testing.T) {
 	m := Memory{Total: 26 * gib}
 	require.InEpsilon(t, m.Total/cluster.MemoryPerSeries, m.Room().Counted, 0.01, "an empty node")
 	for _, perSeries := range []int64{80, 200, 1500} {
-		fit := m.Total / 3 / perSeries
+		fit := m.Total / 5 * 2 / perSeries
 		m.Series = store.SeriesMemory{Weight: fit / 2, Bytes: fit / 2 * perSeries}
 		require.InEpsilon(t, fit, m.Room().Counted, 0.1, "%d bytes", perSeries)
 		m.Series = store.SeriesMemory{Weight: fit, Bytes: fit * perSeries}
