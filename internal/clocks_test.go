@@ -39,7 +39,7 @@ func datings() map[string][]string {
 		},
 		"it decides which series stay in memory and count as live, and they keep their samples": {
 			"store applyDecoded", "store Behind", "store Ended", "store EndReplay", "store ForgetArrivals",
-			"store reviewFrom", "store standing", "store appendLate",
+			"store reviewFrom", "store standing", "store setLate",
 			"store forgottenEndings", "store newShard", "store over", "write/quota NoteLate",
 			"write/quota Save", "write/quota isBehind",
 		},
