@@ -169,3 +169,18 @@ func TestWatchSeesTheRealHeapComeAndGo(t *testing.T) {
 	runtime.KeepAlive(forgotten)
 	require.NoError(t, p.Acquire(ctx, leastBytes/2))
 }
+
+func TestWorkThatInsistsLetsOthersMakeWayFirst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := newBudget()
+		queries, checkpoints := b.Pool("", Limits{Most: 100 * percent}), b.Pool("", Insistent())
+		fill(queries)
+		began := time.Now()
+		time.AfterFunc(time.Second, func() { queries.Release(20 * percent) })
+		checkpoints.Insist(t.Context(), 20*percent, time.Minute)
+		require.Equal(t, time.Second, time.Since(began))
+		checkpoints.Insist(t.Context(), 20*percent, time.Minute)
+		require.Equal(t, time.Second+time.Minute, time.Since(began))
+		require.EqualValues(t, 40*percent, checkpoints.Used())
+	})
+}

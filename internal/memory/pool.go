@@ -2,7 +2,9 @@ package memory
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
+	"time"
 )
 
 // Limits describe a Pool.
@@ -18,6 +20,9 @@ type Limits struct {
 // Existing is the Limits of a pool for memory that has been allocated already, such as an answer on its way to a client.
 // To make that wait for the process would free nothing.
 func Existing(most int64) Limits { return Limits{Most: most, Sure: most} }
+
+// Insistent is the Limits of a pool whose work cannot be refused, such as a checkpoint. See Insist.
+func Insistent() Limits { return Limits{Most: math.MaxInt64 / 2, Urgent: true} }
 
 // A Pool counts the memory of one kind of work. It is safe for concurrent use.
 type Pool struct {
@@ -133,6 +138,15 @@ func (p *Pool) Acquire(ctx context.Context, bytes int64) error {
 	b.waiting.Add(-1)
 	b.wakeLocked()
 	return ctx.Err()
+}
+
+// Insist takes bytes in any case. If the process lacks them, other work first has some time to make way.
+func (p *Pool) Insist(ctx context.Context, bytes int64, wait time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	if p.Acquire(ctx, bytes) != nil {
+		p.Add(bytes)
+	}
 }
 
 func (b *Budget) wake() {

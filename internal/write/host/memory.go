@@ -44,7 +44,7 @@ func newMemoryMeter(cfg Config, slots *slots) *memoryMeter {
 	return &memoryMeter{
 		budget: cfg.Budget, slots: slots, memory: quota.Memory{Total: cfg.Memory},
 		series:      cfg.Budget.Pool("series", memory.Limits{}),
-		checkpoints: cfg.Budget.Pool("checkpoints", memory.Limits{}),
+		checkpoints: cfg.Budget.Pool("checkpoints", memory.Insistent()),
 	}
 }
 

@@ -31,7 +31,7 @@ type readMemory struct {
 	queryLimit func() int64 // half of limit, unless the node's series leave less
 	running    *memory.Pool
 	place      *sched.Cores
-	placed     *memory.Pool // what the query in the place has waited for
+	placed     *memory.Pool // what the query in the place has waited for, and does not use yet
 	unsent     *memory.Pool // large replies that gateways have yet to fetch
 
 	mu       sync.Mutex
@@ -64,7 +64,7 @@ type allowance struct {
 	urgent  bool          // it is reading a summary, which the exact path must not push out
 	place   *sched.Worker // set once it has that
 	peak    atomic.Int64  // of used
-	awaited int64         // of readMemory.placed
+	awaited int64         // see readMemory.placed
 }
 
 // open says whose the query is. It comes before any grow.
@@ -85,6 +85,9 @@ func (a *allowance) grow(n int64) error {
 	own := a.used.Add(n)
 	all := m.running.Add(n)
 	tenants := a.tenant.used.Add(n)
+	if a.awaited > 0 {
+		m.placed.Set(max(a.awaited-own, 0))
+	}
 	if most := m.queryLimit(); own > most {
 		return fault.Limit("the query needs more than %d MiB on one node; %w", most>>20, errTooLarge)
 	}
@@ -139,7 +142,7 @@ func (a *allowance) release() {
 	}
 	a.shrink(0)
 	if a.place != nil {
-		a.memory.placed.Release(a.awaited)
+		a.memory.placed.Set(0)
 		a.place.End()
 	}
 	m := a.memory
@@ -167,7 +170,7 @@ func (a *allowance) awaitRoom(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, roomWait)
 	defer cancel()
 	m, reached := a.memory, a.peak.Load()
-	m.placed.Release(a.awaited)
+	m.placed.Set(0)
 	a.awaited = 0
 	wanted := max(min(2*reached, m.queryLimit()), reached)
 	if m.placed.Acquire(ctx, wanted) != nil {

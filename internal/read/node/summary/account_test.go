@@ -134,7 +134,7 @@ func TestALargeBackfillWaitsForTheProcessAndLosesNothing(t *testing.T) {
 	w, l := newWorld(t, 1, Config{Budget: 256 << 20, Process: process}), sumOf(false, "pod")
 	w.rollOut(0, 20_000)
 	w.clock.Add(2 * minute)
-	process.Collected(bytes)
+	process.Collected(bytes / 100 * 78)
 	id := w.add(l, anHour())
 	w.pass(minute, minute, nil)
 	require.True(t, w.read(id, l, w.last(0, step)).whole())

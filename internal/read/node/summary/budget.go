@@ -38,6 +38,9 @@ func (k *Keeper) limit() int64 { return k.Budget() - k.Budget()/6 }
 
 func (k *Keeper) overBudget() bool { return k.bytes.Load() > k.limit() }
 
+// mustNotWarm reports whether memory is short. A selection builds the store's indexes, which no summary is charged for.
+func (k *Keeper) mustNotWarm() bool { return k.overBudget() || k.bytes.pool.ProcessFree(true) < 0 }
+
 // mustEvict reports whether the summaries are too far over their limit to wait for the planner.
 func (k *Keeper) mustEvict() bool { return k.bytes.Load() > k.Budget()-k.Budget()/12 }
 

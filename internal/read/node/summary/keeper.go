@@ -75,6 +75,7 @@ type Keeper struct {
 	slowTime   allowance
 	share      timeShare
 	runs       *memory.Pool // bytes of the runs of backfill that are under way
+	saving     *memory.Pool
 	savings    savings
 	saver      saver
 	spillFile  *spillFile
@@ -132,6 +133,7 @@ func newKeeper(cfg Config) *Keeper {
 	k.helpers.cores = cfg.Cores
 	k.helpers.each = stripsPerHelper
 	k.bytes = account{keeper: k, pool: cfg.Process.Pool("summaries", memory.Limits{Sure: cfg.Budget / 8})}
+	k.saving = cfg.Process.Pool("summaries", memory.Insistent())
 	k.runs = cfg.Process.Pool("backfill", memory.Existing(4*runBytesOf(cfg.Budget)))
 	k.warmer.wake, k.slowWarmer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))

@@ -44,8 +44,13 @@ func (k *Keeper) Save() error {
 }
 
 func (k *Keeper) saveNowAndThen(ctx context.Context) {
+	const saveWait = 5 * time.Second
 	for wait := firstWait(k.cfg.Self); pulse.Sleep(ctx, wait); wait = min(2*wait, saveEvery) {
-		if err := k.save(ctx, false); err != nil && ctx.Err() == nil {
+		bytes := k.Bytes() / 2 // The index has the labels of all groups.
+		k.saving.Insist(ctx, bytes, saveWait)
+		err := k.save(ctx, false)
+		k.saving.Release(bytes)
+		if err != nil && ctx.Err() == nil {
 			k.cfg.Logger.Warn("cannot save the summaries, so more would be computed after a crash", "err", err)
 		}
 	}

@@ -167,9 +167,9 @@ func (k *Keeper) startWarmers(ctx context.Context) {
 }
 
 // warmFrom does the most urgent job of a queue, and reports whether there was one.
-// Over budget it does none, until the next tick has made room.
+// While memory is short it does none, until the next tick.
 func (k *Keeper) warmFrom(ctx context.Context, queue *warmer) bool {
-	if k.overBudget() {
+	if k.mustNotWarm() {
 		return false
 	}
 	queue.rank(k.state.Load().clock.Load())
@@ -205,7 +205,7 @@ func (k *Keeper) queueFeed(f *feed) {
 }
 
 func (k *Keeper) startSummaries(f *feed, sc *scratch) {
-	for sc.worker.Worked() < startSlice && !k.overBudget() {
+	for sc.worker.Worked() < startSlice && !k.mustNotWarm() {
 		p := f.beginNext()
 		if p == nil {
 			break
