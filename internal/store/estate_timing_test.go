@@ -50,7 +50,6 @@ func TestWhatTheEstateCosts(t *testing.T) {
 			}
 		}
 		t.Logf("%.0f bytes a series, %d ns a sample", heap, int(n.applying)/n.samples)
-		t.Logf("a collection: %.1f ns a series", float64(processTime(t, runtime.GC))/float64(n.Series))
 		t.Logf("opening: %d ns a series", int(threadTime(t, n.reopen))/n.Series)
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/store/paged"
 )
 
 // Buffer is a series' way to its samples. It has no pointers, and the zero value has no place yet.
@@ -55,8 +56,8 @@ func (b *Buffer) Forget() { b.place &^= isKnown }
 
 // generation is what a shard's series have been given between two checkpoints.
 type generation struct {
-	tables heads   // the first of each strip, by its number; those that are missing are empty
-	splits []Table // see Table.next
+	tables paged.List[Table] // the first of each strip, by its number; those that are missing are empty
+	splits []Table           // see Table.next
 	slabs  []slab
 }
 
@@ -67,7 +68,6 @@ type Arena struct {
 	frozen  *Frozen
 	tails   *Tails
 	moved   map[Place]*Table // the frozen samples of series that have got a new place since
-	edited  Table            // see heads
 }
 
 // Frozen is the samples that a checkpoint is writing. It never changes.
@@ -153,13 +153,16 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 		}
 	}
 
-	_, size = a.appendAny(a.edit(p.Strip, t), i, time, v, previous)
-	a.endEdit(p.Strip, slabShare)
+	capacity := len(a.firstTable(p.Strip).data)
+	_, size = a.appendAny(t, i, time, v, previous)
+	if len(a.firstTable(p.Strip).data) != capacity {
+		a.noteGrowth(p.Strip, slabShare)
+	}
 	return size
 }
 
-// appendAny appends to a lane of t, whatever change of t that takes. It returns the table that the lane is in then. t must
-// come from edit.
+// appendAny appends to a lane of t, whatever change of t that takes. It returns the table that the lane is in then. The caller
+// must call noteGrowth.
 func (a *Arena) appendAny(t *Table, i int, time int64, v, previous float64) (_ *Table, size int) {
 	size = -t.size()
 	row, ok := t.rowFor(i, time)
@@ -199,8 +202,11 @@ func (a *Arena) findTable(p Place) *Table {
 		}
 		missing &^= t.lanes
 	}
-	a.edit(p.Strip, first).addTracks(missing)
-	a.endEdit(p.Strip, slabShare)
+	capacity := len(first.data)
+	first.addTracks(missing)
+	if len(first.data) != capacity {
+		a.noteGrowth(p.Strip, slabShare)
+	}
 	return first
 }
 

@@ -113,7 +113,6 @@ func requireSamples(t *testing.T, wantT []int64, wantV []float64, gotT []int64, 
 
 // check compares every way to read with the lists.
 func (s *siblings) check(t *testing.T, r *rand.Rand) {
-	defer requireEveryTableIsKeptAlive(t, &s.Arena)
 	s.flush()
 	for i := range s.buffers {
 		s.checkSeries(t, r, i)
@@ -419,7 +418,6 @@ func TestStripsKeepTheirSamplesAsTheirSlabsAreRenewed(t *testing.T) {
 		for i := range buffers {
 			a.Append(&buffers[i], scrape, valueOf(i, scrape))
 		}
-		requireEveryTableIsKeptAlive(t, &a)
 		for i := int(scrape) % 13; i < len(buffers); i += 13 {
 			var want, got block.Samples
 			for at := max(since, born[i]); at <= scrape; at++ {

@@ -7,8 +7,8 @@ func (a *Arena) AppendRun(b *Buffer, times []int64, values []float64) (size int)
 	size = a.Append(b, times[0], values[0])
 	p := b.Place()
 	i := int(p.Lane)
+	capacity := len(a.firstTable(p.Strip).data)
 	t, _ := a.Current(p.Strip, p.mask())
-	t = a.edit(p.Strip, t)
 	for k := 1; k < len(times); k++ {
 		t.reserve(int(t.start), int(t.track(i).to)+len(times)-k, int(t.stride))
 		before := t.size()
@@ -22,7 +22,9 @@ func (a *Arena) AppendRun(b *Buffer, times []int64, values []float64) (size int)
 		size += added
 	}
 	b.remember(values[len(values)-1])
-	a.endEdit(p.Strip, historyShare)
+	if len(a.firstTable(p.Strip).data) != capacity {
+		a.noteGrowth(p.Strip, historyShare)
+	}
 	return size
 }
 

@@ -2,9 +2,7 @@ package head
 
 import (
 	"math/bits"
-	"runtime"
 	"sync"
-	"unsafe"
 )
 
 // Tables grow in step, by a row for each scrape. If each had memory of its own, they would leave the heap's spans half empty as they
@@ -22,10 +20,9 @@ const (
 
 // slab is the memory of one. No reader keeps a pointer into it once the shard's lock is given up, so it can be used again.
 type slab struct {
-	pieces    []*[]byte
-	size      int     // of those
-	outside   int     // bytes that its tables have taken elsewhere
-	elsewhere []*byte // those: see heads
+	pieces  []*[]byte
+	size    int // of those
+	outside int // bytes that its tables have taken elsewhere
 }
 
 // usualPiece is the size of all of a slab's pieces but the last, and those of large tables. So what one slab gives up suits the
@@ -68,29 +65,18 @@ func (s *slab) release() {
 	}
 }
 
-func (a *Arena) slabOf(strip uint32) *slab {
-	g, n := &a.current, int(strip/slabStrips)
-	g.slabs = extend(g.slabs, n+1)
-	return &g.slabs[n]
-}
-
-// keepOutside keeps alive the memory that a table has taken elsewhere, until the slab is renewed.
-func (s *slab) keepOutside(data []byte) {
-	s.elsewhere = append(s.elsewhere, unsafe.SliceData(data))
-	s.outside += len(data)
-}
-
-// renewSlab renews a strip's slab if more than one part in share lies outside it.
-func (a *Arena) renewSlab(strip uint32, share int) {
-	s := a.slabOf(strip)
-	if s.outside <= max(s.size/share, leastOutside) {
-		return
+// noteGrowth follows each move of a strip's first table to memory of its own.
+func (a *Arena) noteGrowth(strip uint32, share int) {
+	g := &a.current
+	n := strip / slabStrips
+	g.slabs = extend(g.slabs, int(n)+1)
+	s := &g.slabs[n]
+	s.outside += len(g.tables.At(strip).data)
+	if s.outside > max(s.size/share, leastOutside) {
+		old := *s
+		*s = a.gather(n*slabStrips, min((n+1)*slabStrips, g.tables.Len(), a.all.Len()))
+		old.release()
 	}
-	old := *s
-	from := strip / slabStrips * slabStrips
-	*s = a.gather(from, min(from+slabStrips, a.current.tables.Len(), a.all.Len()))
-	old.release()
-	runtime.KeepAlive(old.elsewhere)
 }
 
 // gather moves the first tables of the strips [from, to) to a new slab. Each gets room to grow,
