@@ -3,14 +3,15 @@ package batch
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
 // Cut relates an entry to the one that it was cut from.
 type Cut struct {
-	defines, floats, histograms []int // of each item that is left, its place in the whole
-	wholeDefines                int
-	rejects                     []Reject
+	defines      []int // of each that is left, its place in the whole
+	wholeDefines int
+	rejects      []Reject // the samples that were cut. Floats and histograms are each in order
 }
 
 // Span has the times of the first and the last sample that an entry has for a series.
@@ -56,6 +57,9 @@ func (b *Batch) allRuns() []Run {
 	return b.Runs
 }
 
+// Under churn most entries have a new series, and so are cut.
+var cutBuilders = sync.Pool{New: func() any { return new(Builder) }}
+
 // Without returns an entry that is b without the defines for which refused has a cause, and their samples.
 func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 	return b.WithoutSamples(refused, func(Ref, *Claim, float64) Cause { return 0 })
@@ -65,7 +69,9 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 // refuse gets a sample's claim or nil, and its value if it is a float.
 func (b *Batch) WithoutSamples(refused []Cause, refuse func(Ref, *Claim, float64) Cause) ([]byte, *Cut) {
 	b.buildDefines()
-	var out Builder
+	out := cutBuilders.Get().(*Builder)
+	defer cutBuilders.Put(out)
+	out.Reset()
 	c := &Cut{wholeDefines: len(b.Defines)}
 	refs := make([]Ref, len(b.Defines))
 	for i, lset := range b.Defines {
@@ -73,7 +79,7 @@ func (b *Batch) WithoutSamples(refused []Cause, refuse func(Ref, *Claim, float64
 			refs[i], c.defines = out.Define(lset), append(c.defines, i)
 		}
 	}
-	keep := func(ref Ref, claim *Claim, v float64, x Reject, kept *[]int) (Ref, bool) {
+	keep := func(ref Ref, claim *Claim, v float64, x Reject) (Ref, bool) {
 		if ref.Provisional() {
 			x.Cause = refused[ref.Slot()]
 			ref = refs[ref.Slot()]
@@ -84,7 +90,6 @@ func (b *Batch) WithoutSamples(refused []Cause, refuse func(Ref, *Claim, float64
 			c.rejects = append(c.rejects, x)
 			return 0, false
 		}
-		*kept = append(*kept, x.Index)
 		return ref, true
 	}
 	var done Run
@@ -92,13 +97,13 @@ func (b *Batch) WithoutSamples(refused []Cause, refuse func(Ref, *Claim, float64
 		out.From(run.Sender)
 		for i := done.Floats; i < run.Floats; i++ {
 			f := b.Floats[i]
-			if ref, ok := keep(f.Ref, run.Claim, f.V, Reject{Index: i}, &c.floats); ok {
+			if ref, ok := keep(f.Ref, run.Claim, f.V, Reject{Index: i}); ok {
 				out.Float(ref, f.T, f.V)
 			}
 		}
 		for i := done.Histograms; i < run.Histograms; i++ {
 			h := b.Histograms[i]
-			if ref, ok := keep(h.Ref, run.Claim, 0, Reject{Index: i, Histogram: true}, &c.histograms); ok {
+			if ref, ok := keep(h.Ref, run.Claim, 0, Reject{Index: i, Histogram: true}); ok {
 				out.Histogram(ref, h.T, h.H, h.FH)
 			}
 		}
@@ -128,13 +133,28 @@ func (c *Cut) Restore(part Result, limit int64) Result {
 	for i, ref := range part.Refs {
 		whole.Refs[c.defines[i]] = ref
 	}
+	var floats, histograms []int
+	if len(part.Rejects) > 0 {
+		floats, histograms = c.leftBefore(false), c.leftBefore(true)
+	}
 	for _, x := range part.Rejects {
+		gaps := floats
 		if x.Histogram {
-			x.Index = c.histograms[x.Index]
-		} else {
-			x.Index = c.floats[x.Index]
+			gaps = histograms
 		}
+		cutBefore, _ := slices.BinarySearch(gaps, x.Index+1)
+		x.Index += cutBefore
 		whole.Rejects = append(whole.Rejects, x)
 	}
 	return whole
+}
+
+// leftBefore returns, for each float or each histogram that was cut, how many were left before it.
+func (c *Cut) leftBefore(histograms bool) (counts []int) {
+	for _, x := range c.rejects {
+		if x.Histogram == histograms {
+			counts = append(counts, x.Index-len(counts))
+		}
+	}
+	return counts
 }
