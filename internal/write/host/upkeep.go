@@ -218,8 +218,7 @@ func (h *Host) inCapturingTurn(sh *store.Shard, f func() error) error {
 		return h.inTurn(h.capturing, f)
 	}
 	return h.inTurn(h.capturingLarge, func() error {
-		// A checkpoint frees memory, so it never waits for any. Queries make way for it.
-		h.series.meter.checkpoints.Add(bytes)
+		h.series.meter.checkpoints.Insist(h.ctx, bytes, 2*time.Second) // It frees memory, so queries must make way.
 		defer h.series.meter.checkpoints.Release(bytes)
 		return h.inTurn(h.capturing, f)
 	})
