@@ -17,6 +17,8 @@ import (
 const (
 	// Work is admitted up to workPercent of --memory, and urgent work up to urgentPercent. The collector needs the rest.
 	workPercent, urgentPercent = 78, 84
+	// The runtime keeps the heap with its garbage under 90%. Beyond overrunPercent the collector is losing, and all work stops at once.
+	overrunPercent = 92
 	// Caches stop at cachePercent, so that work rarely has to wait for them to shrink.
 	cachePercent = 70
 	// An idle process has a heap of up to 40 MiB. With a smaller bound than leastBytes, it would refuse work for ever.
@@ -38,6 +40,8 @@ type Budget struct {
 	unreleased atomic.Int64
 	// uncounted is the live heap less the most that was counted since the collection before. It leaves that query out.
 	uncounted atomic.Int64
+
+	isOverrun atomic.Bool // see overrunPercent
 
 	waiting atomic.Int32  // the length of queue
 	wanted  atomic.Int64  // by those in the queue that lack only the process' room
@@ -64,6 +68,9 @@ func (b *Budget) orUnbounded() *Budget {
 
 // free returns the bytes that work may still take. Caches count as free, since they shrink.
 func (b *Budget) free(isUrgent bool) int64 {
+	if b.isOverrun.Load() {
+		return -1
+	}
 	free := workPercent*b.percent - b.wanted.Load()
 	if isUrgent {
 		free = urgentPercent * b.percent
@@ -104,6 +111,15 @@ func (b *Budget) Collected(live int64) {
 	b.collections.Add(1)
 	b.trimCaches()
 	b.wake()
+}
+
+// Occupied takes the memory that the process has in use now, garbage included. A collection can take seconds on busy cores, and
+// a burst can allocate a gigabyte before it ends.
+func (b *Budget) Occupied(bytes int64) {
+	isOverrun := bytes > overrunPercent*b.percent
+	if b.isOverrun.Swap(isOverrun) && !isOverrun {
+		b.wake()
+	}
 }
 
 // Uncounted returns the bytes that the last collection found in no pool and no cache, and the number of that collection.

@@ -184,3 +184,18 @@ func TestWorkThatInsistsLetsOthersMakeWayFirst(t *testing.T) {
 		require.EqualValues(t, 40*percent, checkpoints.Used())
 	})
 }
+
+func TestWorkStopsWhileTheCollectorIsBehind(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := newBudget()
+		p := b.Pool("", Limits{Most: 100 * percent, Sure: 2 * percent, Urgent: true})
+		b.Occupied(90 * percent)
+		require.True(t, p.TryAcquire(20*percent), "garbage is no reason to wait")
+		b.Occupied(93 * percent)
+		require.True(t, p.Overdraws(true))
+		p.Set(0)
+		require.Equal(t, 2, fill(p))
+		time.AfterFunc(time.Second, func() { b.Occupied(80 * percent) })
+		require.NoError(t, p.Acquire(t.Context(), percent))
+	})
+}

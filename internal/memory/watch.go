@@ -23,22 +23,25 @@ const (
 // heap is a reading of the runtime.
 type heap struct {
 	at          time.Time
-	collections uint64
-	allocated   uint64 // ever
-	live        int64  // with stacks and the runtime's own tables
+	collections int64
+	allocated   int64 // ever
+	live        int64 // with stacks and the runtime's own tables
+	occupied    int64 // the same with garbage
 }
 
 func readHeap() heap {
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
-	h := heap{at: time.Now(), collections: samples[0].Value.Uint64(), allocated: samples[1].Value.Uint64()}
-	for _, s := range samples[2:] {
-		h.live += int64(s.Value.Uint64())
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	return heap{
+		at: time.Now(), collections: value(0), allocated: value(1),
+		live:     value(2) + value(3) + value(4),
+		occupied: value(5) - value(6) - value(7),
 	}
-	return h
 }
 
 // Watch tells the budget of each garbage collection, and shrinks the caches when work needs their memory, until ctx ends.
@@ -56,6 +59,7 @@ func (b *Budget) Watch(ctx context.Context) {
 		case <-b.short:
 		}
 		now := readHeap()
+		b.Occupied(now.occupied)
 		if now.collections != last.collections {
 			collectedAt = now.at
 			b.Collected(now.live)

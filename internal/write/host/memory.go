@@ -82,11 +82,13 @@ func (l *seriesLimit) measure(usage store.Usage) {
 func (l *seriesLimit) measureLocked() {
 	m := l.meter
 	var series store.SeriesMemory
+	m.memory.LargestShard = 0
 	for _, s := range m.slots.all() {
 		if sh := s.held.Load(); sh != nil {
 			one := sh.SeriesMemory()
 			series.Weight += one.Weight
 			series.Bytes += one.Bytes + textCopies*one.TextBytes
+			m.memory.LargestShard = max(m.memory.LargestShard, one.Bytes)
 		}
 	}
 	l.mu.Lock()

@@ -26,6 +26,8 @@ const (
 	residentPercent = 60
 	// The collector works hard from 90%. The gap is for the least that queries and summaries get, and for garbage.
 	mostPercent = 75
+	// The shares above leave checkpointPercent for a checkpoint, which takes about as much as its shard. A larger shard lowers them.
+	checkpointPercent = 5
 	// Above tightPercent, a node frees what it can.
 	tightPercent = 68
 )
@@ -37,8 +39,9 @@ const runtimeBytes = 32 << 20
 type Memory struct {
 	Total int64 // --memory
 
-	Series    store.SeriesMemory
-	Flushable int64 // samples and retired series, which a checkpoint frees
+	Series       store.SeriesMemory
+	LargestShard int64 // the bytes of its series
+	Flushable    int64 // samples and retired series, which a checkpoint frees
 
 	// others has the rest of the heap, such as indexes and buffers, at the last collections. The newest is first.
 	others [3]int64
@@ -70,10 +73,11 @@ func (m *Memory) Room() Room {
 	fit := func(bytes int64) int64 { return max(m.Series.Weight+int64(float64(bytes-m.Series.Bytes)/perSeries), 1) }
 
 	// A series that is refused at a limit is lost, so one collection in the middle of a large merge must not lower those.
-	resident := m.share(residentPercent) - slices.Min(m.others[:])
+	checkpoint := max(m.LargestShard-m.share(checkpointPercent), 0)
+	resident := m.share(residentPercent) - checkpoint - slices.Min(m.others[:])
 	return Room{
 		Counted:  fit(min(m.share(countedPercent), resident/4*3)),
 		Resident: fit(resident),
-		Most:     fit(m.share(mostPercent) - m.others[0] - m.Flushable),
+		Most:     fit(m.share(mostPercent) - checkpoint - m.others[0] - m.Flushable),
 	}
 }

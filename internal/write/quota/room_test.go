@@ -40,6 +40,17 @@ func TestHeapThatNoCountKnowsLowersTheCeilingAtOnceAndTheLimitsIfItStays(t *test
 	require.Greater(t, room.Most, room.Resident+room.Counted/reservePart, "the reserve fits below the ceiling")
 }
 
+func TestSeriesLeaveRoomForTheCheckpointOfTheLargestShard(t *testing.T) {
+	m := Memory{Total: 10 * gib, Series: store.SeriesMemory{Weight: 20_000_000, Bytes: 4 * gib}}
+	even := m.Room()
+	m.LargestShard = gib / 2 * 9 / 10
+	require.Equal(t, even, m.Room())
+	m.LargestShard = gib
+	require.Equal(t, even.Counted, m.Room().Counted)
+	require.InEpsilon(t, 2_500_000, even.Most-m.Room().Most, 0.1)
+	require.InEpsilon(t, 2_500_000, even.Resident-m.Room().Resident, 0.1)
+}
+
 func TestSamplesLowerOnlyTheCeiling(t *testing.T) {
 	m := Memory{Total: 10 * gib, Series: store.SeriesMemory{Weight: 10_000_000, Bytes: 2 * gib}}
 	before := m.Room()

@@ -19,8 +19,8 @@ var errNodeFull = errors.New("the node's memory for queries is in use")
 // errTooLarge is inside the error of a query that passes its own limit.
 var errTooLarge = errors.New("select fewer series, or use a shorter range or a longer step")
 
-// roomWait is how long the query that has the place waits for the process to have room.
-const roomWait = 5 * time.Second
+// The query that has the place waits up to roomWait for the process to have room. A checkpoint may take that room from it again.
+const roomWait, mostRoomWaits = 5 * time.Second, 3
 
 // readMemory accounts for what reads hold, from their selections to their replies. A read that finds it full, or the process,
 // gives back what it has, and starts again in a place that reads take one at a time, where other reads cannot stop it.
@@ -65,6 +65,7 @@ type allowance struct {
 	place   *sched.Worker // set once it has that
 	peak    atomic.Int64  // of used
 	awaited int64         // see readMemory.placed
+	waits   int
 }
 
 // open says whose the query is. It comes before any grow.
@@ -97,7 +98,7 @@ func (a *allowance) grow(n int64) error {
 	a.peak.Store(max(own, a.peak.Load()))
 	isSmall := own <= m.limit/256
 	hasPlace := a.place != nil
-	if !isSmall && own > a.awaited && m.running.Overdraws(a.urgent || hasPlace) {
+	if !isSmall && m.running.Overdraws(a.urgent || hasPlace) {
 		return errNodeFull
 	}
 	limit := m.limit
@@ -170,10 +171,11 @@ func (a *allowance) awaitRoom(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, roomWait)
 	defer cancel()
 	m, reached := a.memory, a.peak.Load()
+	a.waits++
 	m.placed.Set(0)
 	a.awaited = 0
 	wanted := max(min(2*reached, m.queryLimit()), reached)
-	if m.placed.Acquire(ctx, wanted) != nil {
+	if a.waits > mostRoomWaits || m.placed.Acquire(ctx, wanted) != nil {
 		return fault.Refused("a node is short of memory for this query; retry in a few seconds")
 	}
 	a.awaited = wanted

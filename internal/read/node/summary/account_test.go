@@ -106,14 +106,14 @@ func TestAReadIsChargedWhileItsTableFills(t *testing.T) {
 			}
 			return nil
 		})
-		g := w.last(4*minute, step)
+		g := w.last(12*minute, step)
 		table := partial.New(l, g)
 		_, err := w.Reader(&shardapi.Read{Leaf: l, Grid: g, Cover: g, Summary: id})(ctx, table, w.shards[0].Shard, &shardapi.Attest{})
 		require.Zero(t, charged)
 		return int64(table.Bytes()), most, err
 	}
-	w.clock.Add(minute)
-	for _, steps := range []string{"open", "packed"} {
+	w.clock.Add(10 * minute)
+	for i, steps := range []string{"open", "in a pane", "packed"} {
 		whole, charged, err := read(1 << 30)
 		require.NoError(t, err, steps)
 		require.InDelta(t, whole, charged, growthStep, steps)
@@ -121,9 +121,14 @@ func TestAReadIsChargedWhileItsTableFills(t *testing.T) {
 		require.ErrorIs(t, err, errLimit, steps)
 		require.Less(t, part, whole*3/4, steps)
 
-		w.pass(2*minute, minute, nil)
-		for _, p := range w.parts() {
+		p := w.parts()[0]
+		if i == 0 {
+			w.reconcile()
+			p.mu.Hold(func() { require.NoError(t, p.newSealerLocked(newScratch(p.feed), nil, false).sealAll()) })
+			require.NotEmpty(t, p.panes)
+		} else {
 			p.mu.Hold(func() { require.NoError(t, p.tidyPanesLocked(true, newScratch(p.feed))) })
+			require.Empty(t, p.panes)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (v *visit) evaluateLocked(stored bool) error {
 	for _, h := range crew {
 		err = cmp.Or(err, h.err)
 		if err == nil {
-			v.out.Merge(h.out)
+			err = v.out.MergeWhile(h.out, v.charge)
 		}
 		h.uncharge()
 		v.sc.read += h.sc.read

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -235,6 +236,9 @@ func (v *visit) foldRestingLocked(g leaf.Grid) error {
 	}
 	for _, group := range groups {
 		f.foldPool(group, g)
+		if err := v.charge(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -260,7 +264,7 @@ func (v *visit) evaluateRestingLocked(f *folder, groups []int32, g leaf.Grid) er
 		if err := f.evaluateSeries(g); err != nil {
 			return err
 		}
-		if err := v.ctx.Err(); err != nil {
+		if err := cmp.Or(v.charge(), v.ctx.Err()); err != nil {
 			return err
 		}
 		sc.pause()

@@ -196,8 +196,7 @@ func (v *visit) foldPanesLocked() error {
 	panes := overlapping(v.summary, p.panes, v.grid.Start, v.grid.End())
 	if len(v.filter) == 0 {
 		for i := range panes {
-			v.out.Merge(panes[i].table)
-			if err := v.charge(); err != nil {
+			if err := v.out.MergeWhile(panes[i].table, v.charge); err != nil {
 				return err
 			}
 		}

@@ -91,23 +91,43 @@ func (t *Table) Fold(group int, src *Table, from int) {
 }
 
 // Merge folds in every group of o, whose leaf must serve t's with no filter.
-func (t *Table) Merge(o *Table) {
+func (t *Table) Merge(o *Table) { _ = t.MergeWhile(o, func() error { return nil }) }
+
+// MergeWhile is Merge that calls goOn after every few groups, so that the caller can count t's memory as it grows. It stops at an
+// error, and t then holds an unknown part of o.
+func (t *Table) MergeWhile(o *Table, goOn func() error) error {
+	const few = 512
 	t.NoteKind(o.kind)
-	if j := t.joiner(); j != nil {
-		j.merge(o)
-		return
-	}
+	j := t.joiner()
 	shared := align(t.grid, o.grid)
 	regroup := o.leaf != t.leaf && o.leaf.Key() != t.leaf.Key()
-	if t.isReply() && len(t.groups) == 0 && len(o.groups) > maxUnindexed && shared.n > 0 && (!regroup || groupsAlike(t.leaf, o.leaf)) {
+	isCopy := j == nil && t.isReply() && len(t.groups) == 0 && len(o.groups) > maxUnindexed
+	isCopy = isCopy && shared.n > 0 && (!regroup || groupsAlike(t.leaf, o.leaf))
+	if isCopy {
 		t.copyGroups(o)
-		for i := range o.groups {
-			t.foldGroup(i, shared, o, i)
-		}
-		return
 	}
-	for i := range o.groups {
-		if shared.n == 0 || o.Empty(i) {
+	for from := 0; from < len(o.groups); from += few {
+		to := min(from+few, len(o.groups))
+		switch {
+		case j != nil:
+			j.mergeSome(o, from, to)
+		case isCopy:
+			for i := from; i < to; i++ {
+				t.foldGroup(i, shared, o, i)
+			}
+		case shared.n > 0:
+			t.mergeSome(o, from, to, shared, regroup)
+		}
+		if err := goOn(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Table) mergeSome(o *Table, from, to int, shared overlap, regroup bool) {
+	for i := from; i < to; i++ {
+		if o.Empty(i) {
 			continue
 		}
 		lset := o.groups[i].labels

@@ -326,13 +326,15 @@ func (t *Table) Joined() *Table {
 }
 
 // merge folds o's groups straight into their classes, so that a summary's are never copied.
-func (j *joiner) merge(o *Table) {
+func (j *joiner) merge(o *Table) { j.mergeSome(o, 0, len(o.groups)) }
+
+func (j *joiner) mergeSome(o *Table, from, to int) {
 	shared := align(j.out.grid, o.grid)
 	if shared.n == 0 {
 		return
 	}
 	lo, hi := shared.srcRange()
-	for i := range o.groups {
+	for i := from; i < to; i++ {
 		switch g := &o.groups[i]; {
 		case g.open != nil:
 			j.fold(shared, source{g.open, o.leaf, g.labels})
