@@ -23,6 +23,8 @@ const (
 	joinShare  = 8
 	joinPause  = 5 * time.Millisecond
 	pauseTimes = 16
+	// A stretch that has been split again holds garbage, whose pages the runtime keeps giving back. It is joined only this often.
+	rejoinEvery = 2 * time.Hour
 	// A join that is quicker than this has found a huge page there already.
 	leastJoin = 100 * time.Microsecond
 )
@@ -38,6 +40,7 @@ func UseHugePages(ctx context.Context) {
 		return
 	}
 	next := 0 // A pass goes on where the last has stopped.
+	joined := joinTimes{}
 	for pulse.Sleep(ctx, pulse.Until(hugeEvery)) {
 		stretches := anonymousStretches()
 		if len(stretches) < leastHugeHeap/hugePage {
@@ -47,7 +50,7 @@ func UseHugePages(ctx context.Context) {
 		for left := len(stretches); left > 0 && joins < len(stretches)/joinShare; left-- {
 			next = (next + 1) % len(stretches)
 			began := time.Now()
-			if !isFull(stretches[next]) || !join(stretches[next]) {
+			if !joined.joinIfDue(stretches[next], began, join) {
 				continue
 			}
 			joins++
@@ -56,6 +59,21 @@ func UseHugePages(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// joinTimes has when each stretch was last joined.
+type joinTimes map[uintptr]time.Time
+
+// joinIfDue reports whether it has joined a stretch, with a function such as join.
+func (joined joinTimes) joinIfDue(at uintptr, now time.Time, join func(uintptr) bool) bool {
+	if last, ok := joined[at]; ok && now.Sub(last) < rejoinEvery {
+		return false
+	}
+	if !isFull(at) || !join(at) {
+		return false
+	}
+	joined[at] = now
+	return true
 }
 
 // anonymousStretches returns the addresses at which a huge page could lie.

@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,12 @@ func TestOnlyFullStretchesAreJoined(t *testing.T) {
 	require.Subset(t, anonymousStretches(), []uintptr{full, holed})
 	require.True(t, isFull(full))
 	require.False(t, isFull(holed))
+	joined, now := joinTimes{}, time.Now()
+	works := func(uintptr) bool { return true }
+	require.False(t, joined.joinIfDue(holed, now, works))
+	require.True(t, joined.joinIfDue(full, now, works))
+	require.False(t, joined.joinIfDue(full, now.Add(time.Hour), works), "it has been split again")
+	require.True(t, joined.joinIfDue(full, now.Add(rejoinEvery), works))
 	join(full)
 	require.True(t, bytes.Equal(pattern[:hugePage], stretches[:hugePage]))
 }

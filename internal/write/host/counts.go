@@ -15,9 +15,9 @@ import (
 var refusalsMethod = rpc.Method{Name: "limit.refusals", Lane: rpc.Write}
 
 const (
-	// The shards are reviewed this often, or as seldom as reviewRate demands. At 11 ns a series, that is 2% of a core.
+	// The shards are reviewed this often, or as seldom as reviewRate demands, but once a minute. At 25 ns a series, that is 1% of a core.
 	reviewEvery = 5 * time.Second
-	reviewRate  = 2_000_000 // series a second
+	reviewRate  = 500_000 // series a second
 	// Late series take twenty times as long to review. The node then rests for this many times as long as that took.
 	restPerReview = 4
 
@@ -84,7 +84,7 @@ func (c *shardCounter) during(r *reservation, apply func()) {
 func (h *Host) runReviews() {
 	for took := time.Duration(0); ; {
 		pause := time.Duration(h.series.resident.Load()) * time.Second / reviewRate
-		if !pulse.Sleep(h.ctx, pulse.Until(max(reviewEvery, pause, min(restPerReview*took, time.Minute)))) {
+		if !pulse.Sleep(h.ctx, pulse.Until(max(reviewEvery, min(max(pause, restPerReview*took), time.Minute)))) {
 			return
 		}
 		began := time.Now()

@@ -106,13 +106,13 @@ func TestAReadIsChargedWhileItsTableFills(t *testing.T) {
 			}
 			return nil
 		})
-		g := w.last(12*minute, step)
+		g := w.last(8*minute, step)
 		table := partial.New(l, g)
 		_, err := w.Reader(&shardapi.Read{Leaf: l, Grid: g, Cover: g, Summary: id})(ctx, table, w.shards[0].Shard, &shardapi.Attest{})
 		require.Zero(t, charged)
 		return int64(table.Bytes()), most, err
 	}
-	w.clock.Add(10 * minute)
+	w.clock.Add(minute)
 	for i, steps := range []string{"open", "in a pane", "packed"} {
 		whole, charged, err := read(1 << 30)
 		require.NoError(t, err, steps)
@@ -123,8 +123,11 @@ func TestAReadIsChargedWhileItsTableFills(t *testing.T) {
 
 		p := w.parts()[0]
 		if i == 0 {
+			w.clock.Add(5 * minute)
+			w.rollOut(0, pods)
 			w.reconcile()
 			p.mu.Hold(func() { require.NoError(t, p.newSealerLocked(newScratch(p.feed), nil, false).sealAll()) })
+			p.due.Store(w.now())
 			require.NotEmpty(t, p.panes)
 		} else {
 			p.mu.Hold(func() { require.NoError(t, p.tidyPanesLocked(true, newScratch(p.feed))) })
