@@ -36,6 +36,7 @@ type behaviour struct {
 	behind       uint64        // plan versions
 	err          error
 	series       int64
+	mostShards   int // that fit in its memory, unless 0
 	status       func(shard cluster.ShardID, summary plan.ID) shardapi.Status
 	pressure     [sched.Queries]sched.Pressure
 	from         int64 // the start of the coverage that it attests
@@ -148,6 +149,9 @@ func (f *fleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.Offer)
 }
 
 func (b behaviour) answer(rd shardapi.Read) shardapi.Answer {
+	if b.mostShards > 0 && len(rd.Shards) > b.mostShards {
+		return shardapi.Answer{Err: fault.Limit("too large")}
+	}
 	a := shardapi.Answer{Err: b.err, Series: b.series, Samples: 30 * b.series}
 	table := partial.New(rd.Leaf, rd.Grid)
 	for _, ask := range rd.Shards {

@@ -171,6 +171,21 @@ func TestErrorsOfNodes(t *testing.T) {
 	})
 }
 
+func TestAReadThatIsTooLargeForOneNodeIsSpreadOverAll(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		f.mustRead(t, "a") // From now on it is taken for small.
+		f.all(behaviour{mostShards: shards/3 + 1})
+		f.mustRead(t, "a")
+		if sent := f.sent(); sent["n0"]+sent["n1"]+sent["n2"] != 4 {
+			t.Errorf("frames: %v", sent)
+		}
+		f.all(behaviour{mostShards: shards/3 - 1})
+		if o := f.read(t, "a"); fault.KindOf(o.err) != fault.KindLimit {
+			t.Errorf("a read that fits nowhere got %v", o.err)
+		}
+	})
+}
+
 func TestEachWarmReplicaIsTriedBeforeTheExactPath(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
 		f.summarize(t, "a")

@@ -63,6 +63,7 @@ type item struct {
 	call   *call
 	job    *job
 	shards []int // indexes into job.shards
+	spread bool  // as the job was when the item was sent
 }
 
 func (it item) ids() []cluster.ShardID {
@@ -93,6 +94,21 @@ func (it item) missAll(c *call, o outcome) {
 	for _, i := range it.shards {
 		it.job.miss(c, i, o)
 	}
+}
+
+// spreadOut follows a reply that the item is too large for one node. If its shards were sent together only to save frames, it has
+// them asked of all their holders. Otherwise a query would get 422 or not by the size of the last one that looked like it.
+func (it item) spreadOut() bool {
+	j := it.job
+	if it.spread || j.summary || j.bundled || len(it.shards) == 1 {
+		return false
+	}
+	j.spread = true
+	j.wide = true
+	for _, i := range it.shards {
+		j.release(it.call, i)
+	}
+	return true
 }
 
 var errWrongShards = errors.New("the reply is not about the shards that were asked for")

@@ -224,7 +224,7 @@ func (r *readRound) send(routes *routes, choices []choice) {
 			r.flying = append(r.flying, c)
 		}
 		if len(c.items) == 0 || c.items[len(c.items)-1].job != j {
-			c.items = append(c.items, item{call: c, job: j, shards: make([]int, 0, min(j.left, 4))})
+			c.items = append(c.items, item{call: c, job: j, spread: j.spread, shards: make([]int, 0, min(j.left, 4))})
 		}
 		it := &c.items[len(c.items)-1]
 		it.shards = append(it.shards, ch.shard)
@@ -321,6 +321,9 @@ func (r *readRound) take(c *call, it item, a answer) error {
 		return err
 	}
 	now := r.g.now()
+	if fault.KindOf(a.err) == fault.KindLimit && it.spreadOut() {
+		return nil
+	}
 	if a.err != nil {
 		// A summary's trouble is no reason to fail: the exact path will meet the same error if it is the query's own.
 		if !it.job.summary {
