@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -89,7 +90,8 @@ type Reader interface {
 type Config struct {
 	Map    func() *cluster.Map // nil until known
 	Reader Reader
-	Memory int64 // for all pages together
+	Memory int64          // for all pages together
+	Budget *memory.Budget // the process'; it may be nil
 	Now    func() time.Time
 	Quotas func(context.Context) (map[tenant.ID]limit.Settings, error) // may be nil
 	// ReplicaLabels is this gateway's --replica-label.
@@ -100,6 +102,7 @@ type Config struct {
 type Server struct {
 	cfg       Config
 	pageBytes int64
+	pages     *memory.Pool
 	encoders  chan *frame.Encoder // holding one is the right to read a page
 	// checkedFor is the last Description.Cluster for which the shards were asked for their grids.
 	checkedFor atomic.Pointer[string]
@@ -108,6 +111,7 @@ type Server struct {
 // Mount adds the routes to s.
 func Mount(s *api.Server, cfg Config) {
 	e := &Server{cfg: cfg, pageBytes: min(cfg.Memory/Pages/2, maxPageBytes), encoders: make(chan *frame.Encoder, Pages)}
+	e.pages = cfg.Budget.Pool("backups", memory.Limits{Most: cfg.Memory, Sure: 2 * e.pageBytes})
 	for range Pages {
 		e.encoders <- frame.NewEncoder()
 	}
@@ -273,6 +277,10 @@ func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, e
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
+	if err := s.pages.Acquire(r.Context(), 2*s.pageBytes); err != nil { // as it comes from the nodes, and encoded
+		return nil, err
+	}
+	defer s.pages.Release(2 * s.pageBytes)
 	if first && shard != nil {
 		if err := s.metadata(r.Context(), shard, enc); err != nil {
 			return nil, err

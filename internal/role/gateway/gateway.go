@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 	mountBucket(handler, bucket.Cluster{Control: agent, Pool: p.Pool})
 	queries{operator, p, listed}.mount(handler)
 	(&cardinalityReader{reader: shards, now: now}).mount(handler)
-	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: now, Quotas: limits.inForce, ReplicaLabels: cfg.ReplicaLabels})
+	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Budget: cfg.Budget, Now: now, Quotas: limits.inForce, ReplicaLabels: cfg.ReplicaLabels})
 	rules, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, blocking, shards, listed, inService, present}, handler)
 	defer stopRules()
 	limits.mirror.Store(rules.Mirror())

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/memory"
 )
 
 // A request takes its share of the Writer's memory only once its body is whole. Until then the body is in the upload queue, in
@@ -36,6 +37,7 @@ type chunk [chunkBytes]byte
 type uploadQueue struct {
 	capacity int64
 	chunks   sync.Pool
+	pool     *memory.Pool // follows used
 
 	mu      sync.Mutex
 	bodies  map[*arrival]bool // those that have filled a chunk
@@ -124,12 +126,17 @@ func (a *arrival) keep(c *chunk) error {
 		return a.err
 	}
 	a.chunks = append(a.chunks, c)
-	l.used = l.used + chunkBytes
+	l.countLocked(chunkBytes)
 	if a.held() > l.largest.held() {
 		l.largest = a
 	}
 	l.spoolLocked()
 	return nil
+}
+
+func (l *uploadQueue) countLocked(bytes int64) {
+	l.used += bytes
+	l.pool.Set(l.used)
 }
 
 // countedLocked is how much of the room is taken.
@@ -185,7 +192,8 @@ func (l *uploadQueue) freeLocked(a *arrival, n int) {
 	for _, c := range a.chunks[:n] {
 		l.chunks.Put(c)
 	}
-	a.chunks, l.used = slices.Delete(a.chunks, 0, n), l.used-int64(n)*chunkBytes
+	a.chunks = slices.Delete(a.chunks, 0, n)
+	l.countLocked(-int64(n) * chunkBytes)
 	if a == l.largest {
 		l.findLargestLocked()
 	}
@@ -209,7 +217,8 @@ func (a *arrival) appendTo(dst []byte) ([]byte, error) {
 	l.mu.Lock()
 	chunks, err := a.chunks, a.err
 	delete(l.bodies, a)
-	a.chunks, l.used = nil, l.used-a.held()
+	l.countLocked(-a.held())
+	a.chunks = nil
 	l.freeLocked(a, 0)
 	l.mu.Unlock()
 	if err == nil && a.filed > 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/memory"
 )
 
 const capacityChunks = 8
@@ -22,7 +23,7 @@ type fullUploadQueue struct {
 }
 
 func newFullUploadQueue(t *testing.T, before func() error) fullUploadQueue {
-	l, dir := &uploadQueue{capacity: capacityChunks * chunkBytes, bodies: map[*arrival]bool{}}, t.TempDir()
+	l, dir := &uploadQueue{pool: memory.New(0).Pool("", memory.Limits{}), capacity: capacityChunks * chunkBytes, bodies: map[*arrival]bool{}}, t.TempDir()
 	l.spool = spool{capacity: spoolBytes, logger: slog.New(slog.DiscardHandler), create: func() (spoolFile, error) {
 		f, err := unnamedFile(dir)
 		return faultyFile{f, before, new(atomic.Int32)}, err

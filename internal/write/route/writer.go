@@ -164,7 +164,7 @@ func New(cfg Config) *Writer {
 	w.overdraft = cfg.Budget.Pool("writes", memory.Limits{Most: w.overdraftLimit(), Urgent: true})
 	w.aside = cfg.Budget.Pool("writes", memory.Limits{})
 	w.window.main, w.window.second = semaphore.NewWeighted(windowPerMember), semaphore.NewWeighted(windowPerMember)
-	w.uploadQueue = uploadQueue{capacity: cfg.Memory / 2, bodies: map[*arrival]bool{}}
+	w.uploadQueue = uploadQueue{capacity: cfg.Memory / 2, pool: cfg.Budget.Pool("writes", memory.Limits{}), bodies: map[*arrival]bool{}}
 	w.uploadQueue.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, capacity: spoolBytes, logger: cfg.Logger}
 	w.series.joinBudget(cfg.Budget, tableBytes)
 	w.described.joinBudget(cfg.Budget, tableBytes/16)
