@@ -134,15 +134,17 @@ func TestAnImportOutlastsANodeAndShowsInSummariesAndCaches(t *testing.T) {
 	require.Equal(t, []float64{float64(count(history) + 100)}, c.Check(rig.Query{Expr: "sum(count_over_time(m[1h]))", End: end}).Values())
 }
 
-// The first run's writes are all stored, but it hears of none.
+// The first run stores its first block, but does not hear so.
 func TestAResumedImportDoesNotCompareEachSeriesThatItHasWritten(t *testing.T) {
 	rig.Parallel(t)
 	c, end, dir := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), t.TempDir()
 	var all []promql.Series
-	for i := range 1000 {
-		all = append(all, rig.Series(fmt.Sprintf(`m{i="%d"}`, i), end-5*minute, end, minute, one))
+	for _, until := range []int64{end - 6*minute, end} {
+		for i := range 1000 {
+			all = append(all, rig.Series(fmt.Sprintf(`m{i="%d"}`, i), until-5*minute, until, minute, one))
+		}
+		writeBlock(t, dir, all[len(all)-1000:], nil)
 	}
-	writeBlock(t, dir, all, nil)
 	unheard := watched(c.Client, func(*http.Request) {}, func(r *http.Response) {
 		r.Header.Del("X-Prometheus-Remote-Write-Samples-Written")
 	})
@@ -154,5 +156,5 @@ func TestAResumedImportDoesNotCompareEachSeriesThatItHasWritten(t *testing.T) {
 		}
 	}, func(*http.Response) {}), 0, "import", dir)
 	require.Equal(t, count(all), loaded.Stored)
-	require.Less(t, queries.Load(), int64(len(all)/2))
+	require.Less(t, queries.Load(), int64(1000))
 }

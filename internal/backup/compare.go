@@ -106,14 +106,19 @@ func (l *loader) compare(ctx context.Context, from source, d depth) (_ *comparis
 	if err != nil || len(c.metrics) == 0 {
 		return c, err
 	}
+	begunUntil := int64(math.MinInt64)
 	return c, from(func(p part) error {
+		c.depth = d
+		if p.wasBegun {
+			begunUntil = p.span.To + probeMargin
+		}
+		// Each series that an earlier run has written at or near these times would take a query, which is far slower than importing it.
+		if begunUntil > p.span.From {
+			c.depth = someSeries
+		}
 		clear(c.compared) // Another part has other times.
 		if err := c.narrowTo(ctx, p); err != nil || len(c.metrics) == 0 {
 			return err
-		}
-		c.depth = d
-		if p.wasBegun { // Each series that the earlier run has written would take a query: minutes for its last two seconds.
-			c.depth = someSeries
 		}
 		fill := p.begin(d == someSeries)
 		group, ctx := errgroup.WithContext(ctx)
