@@ -96,10 +96,10 @@ func (b *busyShard) sweep() {
 	b.apply(batch.Sweep(0))
 }
 
-// requireRetiredToBeKnown checks that limbo or a catalog has each of some series that has retired since, with samples.
+// requireRetiredToBeKnown checks that limbo or a catalog has each of some series that has retired since, and has not expired.
 func (b *busyShard) requireRetiredToBeKnown(earlier map[uint32]savedFacts) {
 	for _, s := range earlier {
-		if !s.isStream && s.newest != noSamples {
+		if !s.isStream && s.newest >= b.Floor() {
 			b.everLive[s.key] = true
 		}
 	}
