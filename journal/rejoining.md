@@ -49,12 +49,18 @@ whenever other threads want the core, and those include the node's own merges. I
 The new frames changed the simulation's draws, and `TestCopiesThatOutlastTheLogConverge` then missed its 150 s by two. The cause was real: a node paused for a second after each copy, even a good one, which made the next longer.
 Without the pause its 20 seeds take 108 to 130 s, from 120 to 152.
 
+## A long absence
+
+Six nodes in three zones of one core each lost a zone for 150 s, with `--rebuild-after 30s` and a checkpoint every 20 s, so that the log was gone. Those checkpoints and a loaded machine took the cores to 95% before the fault,
+which I had not intended. **The copies then did not end:** 201 of 1,024 shards were back after four minutes, and for one minute none came. The sources served each chunk in the class `repair`, whose rests left it about a hundredth of a core.
+Calls timed out, the returning nodes passed for stuck, and the survivors began to warm their summaries too. So copies have the class `catch_up` as well. Their bytes are paced, and that is enough.
+
 ## Keys
 
 When a zone was killed, no read waited for a dead node: the gateways counted no retry, and 88 hedges. The panels' p99 of 0.4 s fits the recall of keys instead, which ran 64 goroutines outside the scheduler on eight cores.
 
 A recall now takes turns. The next backup begins it when its primary has been silent for a second, so it runs while the lease lapses. And a shard is handed back only to a node that says that it has its table.
-A false alarm costs one recall in the class `repair`, and the table's memory for two minutes.
+A false alarm costs one recall, and the table's memory for two minutes.
 
 ## A node that stays slow
 

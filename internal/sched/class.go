@@ -20,8 +20,8 @@ const (
 	Fresh                    // a first load, an ad hoc query or a look-up
 	Upkeep                   // keeping summaries current
 	WarmUp                   // filling new summaries
-	Repair                   // copies, and summaries that another replica answers for meanwhile
-	CatchUp                  // entries of a shard that others serve. It must outrun the writes, so unlike Repair it never rests
+	Repair                   // saving summaries, and warming those that another replica answers for meanwhile
+	CatchUp                  // entries, copies and keys of a shard that others serve. It must outrun the writes, so unlike Repair it never rests
 	classes
 
 	Queries = Upkeep

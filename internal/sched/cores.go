@@ -188,8 +188,8 @@ func (c *Cores) behindLocked() bool {
 	return c.yield != nil && max(c.pressureLocked(Established).Backlog, c.pressureLocked(Rule).Backlog, c.pressureLocked(Fresh).Backlog) > Calm
 }
 
-// restLocked counts the time for which a worker was giving way, as its core comes free. Some repair cannot pause, such as checking
-// a chunk of a copy. It then rests for all the turns that it took in one.
+// restLocked counts the time for which a worker was giving way, as its core comes free. Some repair cannot pause, such as writing
+// a large summary. It then rests for all the turns that it took in one.
 func (c *Cores) restLocked(w *Worker, worked time.Duration) {
 	turns, longest := time.Duration(1), longestRest
 	if w.job.class == Repair {

@@ -107,7 +107,7 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 	if err := listing.decode(reply); err != nil {
 		return fmt.Errorf("the listing of node %s: %w", from.ID, err)
 	}
-	worker := h.cfg.Cores.Begin(sched.Repair)
+	worker := h.cfg.Cores.Begin(sched.CatchUp)
 	defer worker.End()
 	err = im.Fetch(h.ctx, listing.body, func(req []byte) ([]byte, error) {
 		worker.End()

@@ -133,7 +133,7 @@ func (h *Host) serveChunk(ctx context.Context, req []byte) ([]byte, error) {
 	if e == nil {
 		return nil, fault.Refused("node %s has no such export", h.cfg.ID)
 	}
-	worker := h.cfg.Cores.Begin(sched.Repair)
+	worker := h.cfg.Cores.Begin(sched.CatchUp)
 	if err := h.awaitCopyTurn(ctx, e.shard, worker); err != nil {
 		return nil, err
 	}

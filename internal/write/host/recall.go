@@ -84,7 +84,7 @@ func (h *Host) freshKeys(m *cluster.Map, s *slot) *keyTable {
 
 // recallSlots teaches a table the series of one step.
 func (h *Host) recallSlots(id cluster.ShardID, sh *store.Shard, t *keyTable, first uint32) {
-	class := sched.Repair
+	class := sched.CatchUp
 	if h.isPrimaryIn(h.cfg.Control.Map(), id) { // Writes wait for it, and rules for those.
 		class = sched.Rule
 	}
