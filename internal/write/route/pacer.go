@@ -130,8 +130,13 @@ func (p *pacer) submitWhole(r *Request, m *cluster.Map, d departure) {
 
 	now := time.Now()
 	wait := min(lull, p.tick-now.Sub(p.departed))
+	// Full load fills a large frame in about a tick. If that left early, the rest would follow at the instant as a second round.
+	enough := int64(largeRound)
+	if !d.atInstant {
+		enough = min(enough, largeFrame*int64(len(m.Members)))
+	}
 	switch {
-	case p.size >= min(largeRound, largeFrame*int64(len(m.Members))):
+	case p.size >= enough:
 		wait = 0
 	case d.atInstant && isFirst:
 		wait = p.phases.clocks.untilShortTick(d.tick, now)

@@ -246,6 +246,32 @@ func TestSteadyArrivalsLeaveAtTheInstantsOfAShortTickByTheNodesClock(t *testing.
 	})
 }
 
+// Three members' large frames hold 98,000 samples of one series, and a tick here has about 102,000.
+func TestAFullTickOfSteadyArrivalsIsStillOneRound(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		c.Discard = true
+		c.Before = latency
+		arrive := func(d time.Duration, samples int) {
+			steadily(d, func(int64) {
+				req, err := w.Begin(t.Context(), 1000)
+				require.NoError(t, err)
+				defer req.Release()
+				req.Series(w.Hasher().Sum(nil), 0)
+				for at := range int64(samples) {
+					req.Float(at, 1)
+				}
+				assert.NoError(t, req.Resolve(ids{0}))
+				_, err = req.Commit()
+				assert.NoError(t, err)
+			})
+		}
+		arrive(3*time.Second, 1)
+		before := c.Counts().Frames
+		arrive(20*cluster.ShortTick, 17_000)
+		require.InDelta(t, 20, c.Counts().Frames-before, 1)
+	})
+}
+
 func TestSlowNodesGetFewerRoundsUntilTheyRecover(t *testing.T) {
 	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
 		var commit atomic.Int64
