@@ -92,14 +92,17 @@ func (r *Request) defineNewSources() error {
 	if !slices.Contains(isNew, true) {
 		return nil
 	}
+	// A quota's last room goes to the first new series of a request, and those may be in any group.
+	sendsAll := r.hasSeriesQuota()
 	r.unconfirmed = r.unconfirmed[:0]
 	for g, group := range groups {
 		if !isNew[g] {
 			r.unconfirmed = append(r.unconfirmed, group...)
-			continue
 		}
-		for _, i := range group {
-			r.series[i].ref = noRef
+		if isNew[g] || sendsAll {
+			for _, i := range group {
+				r.series[i].ref = noRef
+			}
 		}
 	}
 	return r.prepareNextRound()
