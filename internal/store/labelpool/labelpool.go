@@ -198,7 +198,7 @@ func (t *table) probe(sets, item []byte) (_ *uint32, tag uint32) {
 
 func (t *table) grow(sets []byte) {
 	old := t.slots
-	t.slots = make([]uint32, 1<<bits.Len(uint(len(old)+8)))
+	t.slots = touched[uint32](1 << bits.Len(uint(len(old)+8)))
 	t.seed = rand.Uint64()
 	for _, was := range old {
 		if at := was & offsetMask; at != 0 {

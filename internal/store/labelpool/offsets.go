@@ -41,10 +41,17 @@ func (m *offsets) probe(key int) *offsetCell {
 // reserve makes room for so many offsets in all, which must be more than it has.
 func (m *offsets) reserve(n int) {
 	old := m.cells
-	m.cells = make([]offsetCell, 2<<bits.Len(uint(n)))
+	m.cells = touched[offsetCell](2 << bits.Len(uint(n)))
 	for _, c := range old {
 		if c.key != 0 {
 			*m.probe(c.key) = c
 		}
 	}
+}
+
+// touched is make for a table that is read before it is written. Each page of new memory would otherwise fault twice.
+func touched[T any](n int) []T {
+	list := make([]T, n)
+	clear(list)
+	return list
 }

@@ -33,7 +33,7 @@ func (p *Pool) Restore(s Stored) *Restorer {
 	p.Sets = slices.Grow(p.Sets, len(s.Sets))
 	return &Restorer{
 		copier: c, stored: s, whole: make([]uint64, len(s.Pairs)/64+1),
-		copied: make([]uint32, len(s.Sets)), isVariant: make([]uint64, len(s.Sets)/64+1),
+		copied: touched[uint32](len(s.Sets)), isVariant: make([]uint64, len(s.Sets)/64+1),
 	}
 }
 

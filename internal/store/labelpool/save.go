@@ -71,7 +71,7 @@ func NewSaver(from Text, earlier Saved) *Saver {
 	const pairBytes = 3 // for each byte of sets, in Kubernetes' series
 	setBytes := len(from.Sets) - earlier.textBytes
 	s.Added = Stored{Pairs: make([]byte, 0, pairBytes*setBytes), Sets: make([]byte, 0, setBytes)}
-	s.fresh = make([]uint32, setBytes)
+	s.fresh = touched[uint32](setBytes)
 	s.copier.pairs.reserve(setBytes / bytesPerPair)
 	return s
 }
