@@ -32,8 +32,9 @@ const (
 	tightPercent = 68
 )
 
-// runtimeBytes of the heap are not held against series. An idle node has about half of that, so one of 32 MiB would have no room.
-const runtimeBytes = 32 << 20
+// excused returns the bytes of the heap that are not held against series. An idle node has about 16 MiB, so one of 32 MiB would
+// have no room. From 512 MiB on there are none: they came on top of the ceiling, and left the collector no room.
+func (m *Memory) excused() int64 { return max(32<<20-m.Total/16, 0) }
 
 // Memory turns a node's measured memory into Room. The zero value with Total set is that of an empty node.
 type Memory struct {
@@ -50,7 +51,7 @@ type Memory struct {
 // Collected takes the heap that a collection has found live, less what summaries and queries had.
 func (m *Memory) Collected(heap int64) {
 	copy(m.others[1:], m.others[:])
-	m.others[0] = max(heap-m.Series.Bytes-m.Flushable-runtimeBytes, 0)
+	m.others[0] = max(heap-m.Series.Bytes-m.Flushable-m.excused(), 0)
 }
 
 // Held returns the bytes that summaries and queries cannot have.
