@@ -21,6 +21,14 @@ var errOutgrown = errors.New("the summaries have outgrown the node's memory")
 type account struct {
 	keeper *Keeper
 	pool   *memory.Pool
+	// Tests change these, to stop small parts at any point.
+	step   int64       // growthStep
+	isFull func() bool // the process is
+}
+
+func newAccount(k *Keeper) account {
+	pool := k.cfg.Process.Pool("summaries", memory.Limits{Sure: k.cfg.Budget / 8})
+	return account{keeper: k, pool: pool, step: growthStep, isFull: func() bool { return pool.Overdraws(true) }}
 }
 
 func (a *account) Add(bytes int64) { a.pool.Add(bytes) }
@@ -32,7 +40,13 @@ func (a *account) isOverrun() bool {
 	if a.Load()-budget > max(budget/8, leastRunBytes) {
 		return true
 	}
-	return a.pool.Overdraws(true)
+	return a.isFull()
+}
+
+// stopsRunOf reports whether a backfill whose table has so many bytes must be put off.
+func (a *account) stopsRunOf(bytes int) bool {
+	const steps = leastRunBytes / growthStep
+	return int64(bytes) > steps*a.step && a.isFull()
 }
 
 // mayGrowLocked counts what the part has now. If the part must stop, it is blind afterwards.

@@ -132,7 +132,7 @@ func newKeeper(cfg Config) *Keeper {
 	k.share.perMinute = cfg.Upkeep
 	k.helpers.cores = cfg.Cores
 	k.helpers.each = stripsPerHelper
-	k.bytes = account{keeper: k, pool: cfg.Process.Pool("summaries", memory.Limits{Sure: cfg.Budget / 8})}
+	k.bytes = newAccount(k)
 	k.saving = cfg.Process.Pool("summaries", memory.Insistent())
 	k.runs = cfg.Process.Pool("backfill", memory.Existing(4*runBytesOf(cfg.Budget)))
 	k.warmer.wake, k.slowWarmer.wake = make(chan struct{}, 1), make(chan struct{}, 1)

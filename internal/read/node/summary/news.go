@@ -30,8 +30,8 @@ const (
 // inboxBytes is what a place in an inbox counts as in the budget: a pointer, and as much again for the room to grow.
 const inboxBytes = 16
 
-// absorbAtOnce is how much news makes a part grow by about growthStep.
-const absorbAtOnce = 2048
+// newcomerBytes is about the least by which a new series makes a part grow.
+const newcomerBytes = 64
 
 // followLocked hands out what has changed in the shard, and reports whether the feed is still good.
 func (f *feed) followLocked() bool {
@@ -129,7 +129,7 @@ func (f *feed) tellLocked(n *news) {
 			f.parts = slices.Insert(f.parts, i, newEmptyPart(s, f))
 		}
 		p := f.parts[i]
-		if !sure || p.blind.Load() || (p.inboxBytes > growthStep && s.total.isOverrun()) {
+		if !sure || p.blind.Load() || (p.inboxBytes > s.total.step && s.total.isOverrun()) {
 			f.detachLocked(p)
 			p.makeBlind()
 			return
@@ -197,8 +197,9 @@ func (p *part) absorbLocked(sc *scratch) {
 		p.admitLocked(born)
 		born = born[:0]
 	}
+	atOnce := int(p.summary.total.step / newcomerBytes)
 	for i, n := range inbox {
-		if i%absorbAtOnce == absorbAtOnce-1 && !p.mayGrowLocked() {
+		if i%atOnce == atOnce-1 && !p.mayGrowLocked() {
 			return
 		}
 		switch n.Kind {

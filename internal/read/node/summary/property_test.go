@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -37,11 +38,12 @@ type source struct {
 type history struct {
 	*world
 	*rand.Rand
-	sources []*source
-	silent  []*source
-	births  int
-	shared  bool             // other goroutines use the shards, so they cannot be opened again
-	running map[*part][]*run // backfills that have begun, while everything else goes on
+	sources         []*source
+	silent          []*source
+	births          int
+	shared          bool             // other goroutines use the shards, so they cannot be opened again
+	running         map[*part][]*run // backfills that have begun, while everything else goes on
+	mayLackCoverage bool             // even once all work is done
 	// sabotage, if set, is called before each read.
 	sabotage    func(*history)
 	whole, some int // answers from all shards, and refused by some
@@ -201,7 +203,7 @@ func (h *history) finishRuns() {
 		finishRuns(runs, newScratch(p.feed))
 		p.queued.Store(false)
 		for _, r := range runs {
-			h.check(r.part, r.err)
+			h.checkRun(r.part, r.err)
 			r.part.warming.Unlock()
 			h.queuePart(r.part)
 		}
@@ -250,7 +252,7 @@ func (h *history) ask(settled bool) error {
 			h.whole++
 		} else {
 			h.some++
-			if settled {
+			if settled && !h.mayLackCoverage {
 				return fmt.Errorf("summary %d (%s) does not cover %+v at %d: %+v", s.ID, s.Window, g, h.now(), a.attests)
 			}
 		}
@@ -304,6 +306,35 @@ func TestSummaryEqualsScanEqualsPrometheus(t *testing.T) {
 			h.settle()
 			require.Zero(t, h.bytes.Load(), "memory is still charged with an empty plan")
 			require.Zero(t, h.spillFile.end, "the shelf is still in use")
+		})
+	}
+}
+
+// Parts are stopped in the midst of their news, starts, upkeep and backfills.
+func TestSummariesThatRunOutOfMemoryNeverAnswerWrongly(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			const every = 7
+			var checks atomic.Int64
+			h := newHistory(t, seed)
+			h.bytes.step = 2 * newcomerBytes
+			for range 4 {
+				h.mayLackCoverage = true
+				h.bytes.isFull = func() bool { return checks.Add(1)%every == 0 }
+				require.NoError(t, h.run(20))
+				h.mayLackCoverage = false
+				h.bytes.isFull = func() bool { return false }
+				h.finishRuns()
+				h.pass(2*minute, minute, h.scrape)
+				require.NoError(t, h.ask(true))
+			}
+			require.Greater(t, checks.Load(), int64(3*every))
+			for _, s := range h.Plan().All() {
+				h.remove(s.ID)
+			}
+			h.settle()
+			require.Zero(t, h.bytes.Load(), "memory is still charged with an empty plan")
 		})
 	}
 }

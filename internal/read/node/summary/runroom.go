@@ -80,7 +80,7 @@ func (r *run) noteCells(factor int64) {
 
 // checkSize gives r up if it is far larger than it may be, and could be shorter. It puts off a large run when the process is full.
 func (r *run) checkSize() {
-	if r.err == nil && r.table.Bytes() > leastRunBytes && r.part.summary.total.pool.ProcessFree(true) < 0 {
+	if r.err == nil && r.part.summary.total.stopsRunOf(r.table.Bytes()) {
 		r.err = errProcessFull
 	}
 	if r.err == nil && r.table.Grid().N > minRepairSteps && int64(r.table.Bytes()) > overrun*max(r.part.summary.runBytes, r.expected) {

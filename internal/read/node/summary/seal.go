@@ -123,7 +123,7 @@ func (sl *sealer) sealAll() (err error) {
 // mayGrow reports whether the panes still fit. See account.go.
 func (sl *sealer) mayGrow() bool {
 	bytes := sl.paneBytesLocked()
-	if bytes-sl.paneBytes < growthStep {
+	if int64(bytes-sl.paneBytes) < sl.summary.total.step {
 		return true
 	}
 	sl.paneBytes = bytes

@@ -96,7 +96,7 @@ func (p *part) adoptLocked(in span, sc *scratch, between func() error) error {
 	var picked store.Picked
 	for {
 		a.charge(p.bytesLocked() + int64(tight.Bytes(a.live)) + selection.Bytes())
-		if a.charged > growthStep && s.total.isOverrun() {
+		if a.charged > s.total.step && s.total.isOverrun() {
 			return errOutgrown
 		}
 		err := selection.Pick(&picked, longBatch)
