@@ -5,7 +5,6 @@ Models that tested the fixes left these. None has a test yet.
 | lead | evidence |
 |---|---|
 | A deletion may give 503 to writes of other series, which the manual rules out. | [8 of 5,300 writes](keys-checked.md), on overloaded nodes. |
-| Three nodes may refuse wide queries that 0.5.0 answers. | [12 of 72 got 422, against 2](retiring-takes-memory.md), in one run each. On one node both refused the same. |
 | A run of the tests of internal/read/node/summary failed, and its kept output names no test. | One of five. 36 later runs passed. |
 | A gateway's restart under 30,000 rules has become dearer. | 42,000 retries and 91 s of lag, against 4,800 and 38 s at ab904ff9. One run each, on shared cores. |
 | One silent gateway delays a healthy sender's alerts on a shared recording rule. | By up to about 55 s. |
