@@ -37,6 +37,10 @@ const (
 // expansion is about what a request takes for each byte of its message.
 const expansion = 4
 
+// usualMessage bytes hold 2,000 series of a service mesh. A buffer of that size is kept even after a small request, or one
+// request in 25 would need a new megabyte.
+const usualMessage = 4 << 20
+
 // Receiver is safe for concurrent use.
 type Receiver struct {
 	writer           *route.Writer
@@ -194,15 +198,18 @@ func (b *body) openWith(reserve func(size int) error) (err error) {
 	m := b.receiver.messages.Get().(*message)
 	b.message = m
 	m.violation = nil
+	if cap(m.data) > usualMessage {
+		m.data = wire.Reuse(m.data)
+	}
 	if b.Encoding == "" {
 		size, _ := s2.DecodedLen(b.compressed) // readHead has checked it
-		m.data = slices.Grow(wire.Reuse(m.data), size)[:size]
+		m.data = slices.Grow(m.data[:0], size)[:size]
 		if snap.Decode(m.data, b.compressed) != nil {
 			return errNotSnappy
 		}
 	} else {
 		limit := min(MaxDecodedBytes, int(b.receiver.writer.MaxRequest()))
-		if m.data, err = b.receiver.unzip.Decode(b.Encoding, wire.Reuse(m.data), b.compressed, limit, reserve); err != nil {
+		if m.data, err = b.receiver.unzip.Decode(b.Encoding, m.data[:0], b.compressed, limit, reserve); err != nil {
 			return err
 		}
 	}
