@@ -8,7 +8,6 @@
 package memory
 
 import (
-	"container/list"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -43,15 +42,15 @@ type Budget struct {
 
 	isOverrun atomic.Bool // see overrunPercent
 
-	waiting atomic.Int32  // the length of queue
-	wanted  atomic.Int64  // by those in the queue that lack only the process' room
-	denials atomic.Int64  // for lack of the process' room
-	short   chan struct{} // tells Watch that caches must shrink, or that work is held back
+	isAwaited atomic.Bool   // some request lacks only the process' room
+	wanted    atomic.Int64  // by those requests
+	denials   atomic.Int64  // for lack of the process' room
+	short     chan struct{} // tells Watch that caches must shrink, or that work is held back
 
-	mu     sync.Mutex
-	queue  list.List // of *waiter, from all pools, the oldest first
-	pools  []*Pool
-	caches []*Cache
+	mu      sync.Mutex
+	waiters uint64 // that have ever queued
+	pools   []*Pool
+	caches  []*Cache
 }
 
 // New returns the budget of a process with a --memory of so many bytes. It knows of the heap only while Watch runs.

@@ -199,3 +199,23 @@ func TestWorkStopsWhileTheCollectorIsBehind(t *testing.T) {
 		require.NoError(t, p.Acquire(t.Context(), percent))
 	})
 }
+
+// BenchmarkReleaseBehindAQueue is a query that ends while a flood of writes waits for its pool.
+func BenchmarkReleaseBehindAQueue(b *testing.B) {
+	budget := newBudget()
+	writes, queries := budget.Pool("", Limits{Most: percent}), budget.Pool("", Limits{})
+	fill(writes)
+	var started sync.WaitGroup
+	for range 2000 {
+		started.Add(1)
+		go func() {
+			started.Done()
+			_ = writes.Acquire(b.Context(), 1)
+		}()
+	}
+	started.Wait()
+	for b.Loop() {
+		queries.Add(1)
+		queries.Release(1)
+	}
+}

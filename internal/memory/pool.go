@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"container/list"
 	"context"
 	"math"
 	"sync/atomic"
@@ -27,16 +28,12 @@ func Insistent() Limits { return Limits{Most: math.MaxInt64 / 2, Urgent: true} }
 // A Pool counts the memory of one kind of work. It is safe for concurrent use.
 type Pool struct {
 	Limits
-	name    string
-	budget  *Budget
-	used    atomic.Int64
-	blocked bool // some request waits; guarded by budget.mu
-}
+	name   string
+	budget *Budget
+	used   atomic.Int64
 
-type waiter struct {
-	pool    *Pool
-	bytes   int64
-	granted chan struct{}
+	waiting atomic.Int32 // the length of queue
+	queue   list.List    // of *waiter, the oldest first; guarded by budget.mu
 }
 
 // Pool adds a pool. The name labels its metrics.
@@ -70,7 +67,7 @@ func (p *Pool) changed(bytes int64) {
 	p.budget.work.Add(bytes)
 	if bytes > 0 {
 		p.budget.grew()
-	} else if bytes < 0 {
+	} else if bytes < 0 && (p.waiting.Load() > 0 || p.budget.isAwaited.Load()) {
 		p.budget.wake()
 	}
 }
@@ -94,50 +91,15 @@ func (p *Pool) processHas(bytes int64, isUrgent bool) bool {
 func (p *Pool) TryAcquire(bytes int64) bool {
 	p.budget.mu.Lock()
 	defer p.budget.mu.Unlock()
-	return p.tryLocked(bytes)
+	return p.queue.Len() == 0 && p.tryLocked(bytes)
 }
 
 func (p *Pool) tryLocked(bytes int64) bool {
-	if p.blocked || p.used.Load()+bytes > p.Most || !p.processHas(bytes, p.Urgent) {
+	if p.used.Load()+bytes > p.Most || !p.processHas(bytes, p.Urgent) {
 		return false
 	}
 	p.Add(max(bytes, 0))
 	return true
-}
-
-// Acquire waits until TryAcquire would succeed, or fails with ctx. Requests are served in order, so small ones cannot starve a large one.
-func (p *Pool) Acquire(ctx context.Context, bytes int64) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	b := p.budget
-	b.mu.Lock()
-	if p.tryLocked(bytes) {
-		b.mu.Unlock()
-		return nil
-	}
-	w := &waiter{pool: p, bytes: bytes, granted: make(chan struct{})}
-	place := b.queue.PushBack(w)
-	b.waiting.Add(1)
-	b.wakeLocked() // A release just before the last line has seen nobody waiting.
-	b.mu.Unlock()
-
-	select {
-	case <-w.granted:
-		return nil
-	case <-ctx.Done():
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	select {
-	case <-w.granted:
-		return nil
-	default:
-	}
-	b.queue.Remove(place)
-	b.waiting.Add(-1)
-	b.wakeLocked()
-	return ctx.Err()
 }
 
 // Insist takes bytes in any case. If the process lacks them, other work first has some time to make way.
@@ -146,38 +108,5 @@ func (p *Pool) Insist(ctx context.Context, bytes int64, wait time.Duration) {
 	defer cancel()
 	if p.Acquire(ctx, bytes) != nil {
 		p.Add(bytes)
-	}
-}
-
-func (b *Budget) wake() {
-	if b.waiting.Load() == 0 {
-		return
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.wakeLocked()
-}
-
-// wakeLocked grants what fits, the oldest first. Room for a request that waits only for the process is kept from later ones.
-func (b *Budget) wakeLocked() {
-	for _, p := range b.pools {
-		p.blocked = false
-	}
-	b.wanted.Store(0)
-	for next := b.queue.Front(); next != nil; {
-		place := next
-		next = place.Next()
-		w := place.Value.(*waiter)
-		p := w.pool
-		if p.tryLocked(w.bytes) {
-			b.queue.Remove(place)
-			b.waiting.Add(-1)
-			close(w.granted)
-			continue
-		}
-		if !p.blocked && p.used.Load()+w.bytes <= p.Most {
-			b.wanted.Add(w.bytes)
-		}
-		p.blocked = true
 	}
 }

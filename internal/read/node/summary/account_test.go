@@ -28,7 +28,7 @@ func (w *world) rollOut(from, to int) {
 // No tick comes between the rollout and the work, as when the last tick's upkeep is still running.
 func TestSummariesStopGrowingBetweenTicks(t *testing.T) {
 	const budget, summaries = 512 << 10, 8
-	upkeep := func(w *world) { w.visitDue(w.TB.Context(), w.reconcile()) }
+	upkeep := func(w *world) { w.visitDue(w.Context(), w.reconcile()) }
 	for name, c := range map[string]struct {
 		pods int
 		work func(*world)
