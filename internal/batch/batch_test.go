@@ -105,6 +105,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Add(Stamp{1, 2, 3}.Append(nil, entry))
+	f.Add((&Keys{Lookup: &Lookup{1, SeriesKey{2, 3}}}).Append(nil))
 	f.Add(siblingsHistory(3, 4))
 	f.Add([]byte{version, kindFloats, 12, 2, 1, 2, 0, 6, 2, 0xc0 | 17, 0x40 | 51, 0x65, 0, 44, 3})
 	f.Add((&Upkeep{1, true, 2, SlotRange{7, 9}, []Ending{{3, 4}}, []Ending{{5, 6}}, Listed}).Append(nil))
@@ -121,6 +122,7 @@ func FuzzDecode(f *testing.F) {
 			require.Len(t, b.Defines, defines)
 			requireSameWhenLazy(t, data, &b)
 		}
+		_, _ = DecodeLookupAnswer(data)
 		_, _, _ = new(Frame).Decode(data), new(Reply).Decode(data), new(Result).Decode(data)
 	})
 }

@@ -39,7 +39,7 @@ func TestKeysNameTheSeriesThatLabelsDo(t *testing.T) {
 				for i := range 1 + r.IntN(6) {
 					p := point{labels: []string{"__name__", pick("m", "m", "m", "n_bucket", "__tenant__/a/m", "")}, t: int64(10*step + i), v: r.Float64()}
 					for range r.IntN(4) {
-						name := pick("job", "instance", "pod", "x", "__replica__", "replica", "prometheus_replica", "prometheus_shard", "__tidemark_replica__", "__name__")
+						name := pick("job", "instance", "pod", "x", "namespace", "pid", "__replica__", "replica", "prometheus_replica", "prometheus_shard", "__tidemark_replica__", "__name__")
 						p.labels = append(p.labels, name, pick("a", "a", "a", "", "p-shard-1-0", strings.Repeat("b", 130)))
 					}
 					points = append(points, p)
@@ -47,7 +47,8 @@ func TestKeysNameTheSeriesThatLabelsDo(t *testing.T) {
 				version := []Version{V1, V2}[r.IntN(2)]
 				from := route.Origin{Replica: pick("", "", "a"), KeepLabel: r.IntN(4) == 0}
 				ctx := tenant.With(context.Background(), tenant.Scope(pick(string(tenant.Default.Scope()), "a")))
-				body := snappy.Encode(nil, encode(version, points...))
+				// An unknown field keeps the series from the message's end, where they take the portable way.
+				body := snappy.Encode(nil, appendField(encode(version, points...), 15<<3|delimited, make([]byte, r.IntN(3)*200)))
 				var outcomes []string
 				for _, rig := range rigs {
 					written, err := rig.WriteFrom(ctx, Format{Version: version}, bytes.NewReader(body), from)

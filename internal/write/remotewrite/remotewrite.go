@@ -200,6 +200,7 @@ func (b *body) openWith(reserve func(size int) error) (err error) {
 	m.violation = nil
 	if cap(m.data) > usualMessage {
 		m.data = wire.Reuse(m.data)
+		m.keyed = keyedLabels{} // It points into the last message.
 	}
 	if b.Encoding == "" {
 		size, _ := s2.DecodedLen(b.compressed) // readHead has checked it

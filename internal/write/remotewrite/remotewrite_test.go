@@ -308,6 +308,7 @@ func FuzzMessage(f *testing.F) {
 	for _, v := range []Version{V1, V2} {
 		f.Add(v == V2, encode(v, point{[]string{"__name__", "m"}, 1.7e12, 1.0}, point{[]string{"__name__", "h"}, 1, tsdbutil.GenerateTestHistogram(1)}))
 	}
+	f.Add(false, encode(V1, slices.Repeat([]point{{[]string{"__name__", "m", "namespace", "shop"}, 1.7e12, 1.0}}, 12)...))
 	r := newRig(f)
 	r.Discard = true
 	f.Fuzz(func(t *testing.T, second bool, message []byte) {

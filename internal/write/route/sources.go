@@ -30,12 +30,13 @@ type sourceSet []atomic.Uint64
 // sourcesFor returns a set that suits the cluster's size, with two bytes for each source. Twelve members get 4 MiB, which
 // hold the 300,000 sources of 100,000 pods with few losses.
 func (w *Writer) sourcesFor(m *cluster.Map) sourceSet {
-	const wordsPerMember, mostMembers = 32 << 10, 128
-	words := wordsPerMember << bits.Len(uint(min(len(m.Members), mostMembers-1)))
+	const wordBytes, wordsPerMember = 8, 32 << 10
+	words := min(wordsPerMember<<bits.Len(uint(len(m.Members))), int(w.smallShare()/wordBytes)+1)
 	set := w.sources.Load()
 	if set == nil || len(*set) < words {
 		set = new(make(sourceSet, words))
 		w.sources.Store(set)
+		w.sourcesMemory.Set(int64(words) * wordBytes)
 	}
 	return *set
 }

@@ -130,6 +130,7 @@ type Writer struct {
 	clusterHasher atomic.Pointer[clusterHasher]
 	lessons       lessons
 	sources       atomic.Pointer[sourceSet]
+	sourcesMemory *memory.Pool
 
 	series    table
 	described table // the metadata that the shards have
@@ -162,6 +163,7 @@ func New(cfg Config) *Writer {
 	w.memory = cfg.Budget.Pool("writes", memory.Limits{Most: cfg.Memory, Sure: cfg.Memory / 8})
 	w.spare = cfg.Budget.Pool("writes", memory.Limits{Most: cfg.Memory / 4, Sure: cfg.Memory / 8, Urgent: true})
 	w.overdraft = cfg.Budget.Pool("writes", memory.Limits{Most: w.overdraftLimit(), Urgent: true})
+	w.sourcesMemory = cfg.Budget.Pool("known series", memory.Limits{})
 	w.aside = cfg.Budget.Pool("writes", memory.Limits{})
 	w.window.main, w.window.second = semaphore.NewWeighted(windowPerMember), semaphore.NewWeighted(windowPerMember)
 	w.uploadQueue = uploadQueue{capacity: cfg.Memory / 2, pool: cfg.Budget.Pool("writes", memory.Limits{}), bodies: map[*arrival]bool{}}
