@@ -55,6 +55,14 @@ Six nodes in three zones of one core each lost a zone for 150 s, with `--rebuild
 which I had not intended. **The copies then did not end:** 201 of 1,024 shards were back after four minutes, and for one minute none came. The sources served each chunk in the class `repair`, whose rests left it about a hundredth of a core.
 Calls timed out, the returning nodes passed for stuck, and the survivors began to warm their summaries too. So copies have the class `catch_up` as well. Their bytes are paced, and that is enough.
 
+With half the load, the cores were 40 to 50% busy, and the survivors had room. **So they rebuilt 848 shards, which took them to 90%,** since each then applied half as many writes again. No query failed until the zone returned.
+Then all had to be copied back from full cores: about 2,000 queries were refused, and only 464 shards were in three zones after four minutes.
+
+| option | |
+|---|---|
+| Rebuild only while queries are not slowed | Not built. The cost stays after each move has ended, so the waits would become the usual, step by step. |
+| **Wait 20 times as long for a whole zone of three** | Kept. A third copy in a zone that has one is no defence against the loss of a zone. The price is that a further node's loss in that hour needs a rescue. |
+
 ## Keys
 
 When a zone was killed, no read waited for a dead node: the gateways counted no retry, and 88 hedges. The panels' p99 of 0.4 s fits the recall of keys instead, which ran 64 goroutines outside the scheduler on eight cores.

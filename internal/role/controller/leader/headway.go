@@ -102,6 +102,7 @@ func (l *Leader) standings(m *cluster.Map) map[cluster.ID]standing {
 // followHeadway brings the record of each node up to date.
 func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Duration) {
 	next, standings, blind := map[cluster.ID]headway{}, l.standings(m), mostDown(m)
+	outage := zoneOutage(m)
 	for _, mb := range m.WithRole(cluster.Node) {
 		h, st, s := l.headways[mb.ID], standings[mb.ID], l.sessions[mb.ID]
 		proven := s.fresh(now) && s.heard.Sub(s.first) >= provenAfter
@@ -112,7 +113,7 @@ func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Durat
 			h.drops.note(now, l.cfg.RebuildAfter)
 		}
 		switch {
-		case blind, st.inSync > h.inSync, proven && s.advanced:
+		case blind, inOutage(mb, outage), st.inSync > h.inSync, proven && s.advanced:
 			h = headway{drops: h.drops}
 		case st.missing+st.joining == 0:
 			h.idle = 0

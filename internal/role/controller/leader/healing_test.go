@@ -135,6 +135,32 @@ func TestANodeThatIsDroppedAgainAndAgainGivesItsShardsAway(t *testing.T) {
 	require.True(t, small.holds("n0000"))
 }
 
+func TestAWholeZoneIsWaitedFor(t *testing.T) {
+	lose := func(d time.Duration) *fleet {
+		f := newFleet(t, 6, 3)
+		f.down["n0000"], f.down["n0003"] = true, true
+		f.pass(d)
+		return f
+	}
+	isUntouched := func(f *fleet) bool { return leader.Moves(f.log.Map) == 0 && !f.whole() }
+
+	f := lose(30 * time.Minute)
+	require.True(t, isUntouched(f))
+	f.down["n0000"] = false
+	f.pass(rebuildAfter - 10*time.Second)
+	require.True(t, isUntouched(f), "its other node may be on its way")
+	f.pass(2 * time.Minute)
+	require.True(t, f.whole(), "but is rebuilt in the end")
+
+	require.True(t, lose(21*rebuildAfter).whole())
+
+	f = lose(10 * time.Minute)
+	require.NoError(t, f.decommission("n0000"))
+	require.NoError(t, f.decommission("n0003"))
+	f.pass(2 * time.Minute)
+	require.True(t, f.whole(), "an operator need not wait")
+}
+
 func TestANewNodeThatCopiesNothingHoldsUpNoRebuild(t *testing.T) {
 	f := newFleet(t, 4, 0)
 	f.add("new")

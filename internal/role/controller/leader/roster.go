@@ -104,7 +104,7 @@ func (l *Leader) cutOff(now time.Time) bool {
 
 // roster brings the map's members into line with the heartbeats and the Raft group.
 func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
-	wasCutOff := mostDown(m)
+	wasCutOff, outage := mostDown(m), zoneOutage(m)
 	if wasCutOff {
 		l.mostDownAt = now
 	}
@@ -140,12 +140,13 @@ func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
 			m.Members[id] = mb
 		}
 	}
-	if wasCutOff && !mostDown(m) { // the rest may be on their way back too, so their count begins now
-		for id, mb := range m.Members {
-			if mb.State == cluster.Down {
-				mb.DownSince = l.clock.Milliseconds()
-				m.Members[id] = mb
-			}
+	// The rest may be on their way back too, so their count begins now.
+	mostAreBack := wasCutOff && !mostDown(m)
+	zoneIsBack := outage != "" && zoneOutage(m) != outage
+	for id, mb := range m.Members {
+		if mb.State == cluster.Down && (mostAreBack || (zoneIsBack && mb.Zone == outage)) {
+			mb.DownSince = l.clock.Milliseconds()
+			m.Members[id] = mb
 		}
 	}
 }
@@ -265,12 +266,17 @@ func Moves(m *cluster.Map) (n int) {
 func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 	r := assign.Reports{Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{}, Stuck: map[cluster.ID]bool{}, Warm: l.warmth()}
 	r.JustDown = map[cluster.ID]bool{}
+	outage := zoneOutage(m)
 	for id, mb := range m.Members {
 		if mb.Role == cluster.Node && mb.State == cluster.Down {
 			absence := l.absence(now, mb)
 			r.Away[id] = absence > min(awayAfter, l.cfg.RebuildAfter)
 			r.JustDown[id] = absence < min(justDownFor, l.cfg.RebuildAfter)
-			if absence > l.cfg.RebuildAfter {
+			limit := l.cfg.RebuildAfter
+			if inOutage(mb, outage) && !slices.Contains(m.Leaving, id) {
+				limit *= zoneWaits
+			}
+			if absence > limit {
 				r.Lost[id] = true
 			}
 		}
