@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"harborline.example/tidemark/internal/store/objects"
-	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 )
 
@@ -77,18 +76,9 @@ func (l lazyBytes) ReadAt(p []byte, offset int64) (int, error) {
 	return bytes.NewReader(data).ReadAt(p, offset)
 }
 
-// writeCatalog writes a segment with the retired series of another, and no samples.
-func writeCatalog(out io.Writer, from *segment.Segment) error {
-	listings, err := from.Listings(segment.AllTimes())
-	if err != nil {
-		return err
-	}
-	return segment.NewWriter(out).Finish(listings)
-}
-
 func (t *Tier) packCatalog(f *shardfile.File) ([]byte, error) {
 	var catalog bytes.Buffer
-	if err := writeCatalog(&catalog, f.Segment); err != nil {
+	if err := f.WriteCatalog(&catalog); err != nil {
 		return nil, err
 	}
 	return t.disk.Compress([]byte(duplicateMark), catalog.Bytes()), nil
@@ -125,7 +115,7 @@ func (t *Tier) downloadCatalog(ctx context.Context, from objects.OfShard, saved 
 		if err != nil {
 			return err
 		}
-		return writeCatalog(out, stub)
+		return stub.WriteCatalog(out)
 	}
 	packed, err := downloadDuplicate(ctx, from, saved.catalog)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/block"
@@ -235,10 +236,8 @@ func (x *exchange) subtract(ctx context.Context, f *shardfile.File, known []*seg
 		return nil, err
 	}
 	retained := segment.Range{MinT: x.cp.Floor, MaxT: math.MaxInt64}
-	listings, err := unlisted(f, remote, retained)
-	if err != nil {
-		return nil, err
-	}
+	listings, release := unlisted(f, remote, retained)
+	defer release()
 	rest := &shardfile.File{Level: f.Level, After: f.After, Index: f.Index}
 	return rest, f.Wrap(x.spool(rest, func(out io.Writer) error { return whole.ExtractWith(ctx, out, retained, known, listings) }))
 }
@@ -255,36 +254,40 @@ func (x *exchange) lost(f *shardfile.File, err error) error {
 	return err
 }
 
-// unlisted returns those of a file's retired series whose lives some others do not list in full. Each takes in what the others
+// unlisted chooses those of a file's retired series whose lives some others do not list in full. Each takes in what the others
 // list of it, so it may come after them.
-func unlisted(f *shardfile.File, others []*shardfile.File, retained segment.Range) ([]segment.Entry, error) {
-	listings, err := f.Listings(retained)
-	if err != nil {
-		return nil, f.Wrap(err)
+func unlisted(f *shardfile.File, others []*shardfile.File, retained segment.Range) (_ segment.Revision, release func()) {
+	others = slices.DeleteFunc(slices.Clone(others), func(other *shardfile.File) bool { return !other.Holding().SharesEntries(f.Holding().Stretch) })
+	lookups := make([]segment.Lookup, len(others))
+	for i, other := range others {
+		lookups[i] = other.Lookup()
 	}
-	byKey := make(map[segment.Key]*segment.Entry, len(listings))
-	for i := range listings {
-		byKey[listings[i].Key] = &listings[i]
-	}
-	for _, other := range others {
-		if !other.Holding().SharesEntries(f.Holding().Stretch) {
-			continue
-		}
-		err := other.Select(nil, retained.MinT, retained.MaxT, func(theirs segment.Entry) {
-			own := byKey[theirs.Key]
-			if own == nil {
+	revise := func(own *segment.Entry) error {
+		isListed := false
+		compare := func(p *segment.Page, row byte) {
+			_, theirs := p.Life(row)
+			if !theirs.Overlaps(retained.MinT, retained.MaxT) {
 				return
 			}
-			if theirs.MinT <= max(own.MinT, retained.MinT) && theirs.MaxT >= own.MaxT && pairs.RetiredAt(theirs.Note) >= pairs.RetiredAt(own.Note) {
-				delete(byKey, own.Key)
+			holdsLife := theirs.MinT <= max(own.MinT, retained.MinT) && theirs.MaxT >= own.MaxT
+			isListed = holdsLife && pairs.RetiredAt(p.Note(row)) >= pairs.RetiredAt(own.Note)
+			own.Absorb(theirs, strings.Clone(p.Note(row)))
+		}
+		for i := 0; i < len(others) && !isListed; i++ {
+			if err := lookups[i].Find(own.Key, compare); err != nil {
+				return others[i].Wrap(err)
 			}
-			own.Absorb(theirs.Range, theirs.Note)
-		})
-		if err != nil {
-			return nil, other.Wrap(err)
+		}
+		if isListed {
+			own.Range = segment.NoTimes()
+		}
+		return nil
+	}
+	return segment.Revision{Within: retained, Revise: revise}, func() {
+		for i := range lookups {
+			lookups[i].Release()
 		}
 	}
-	return slices.DeleteFunc(listings, func(e segment.Entry) bool { return byKey[e.Key] == nil }), nil
 }
 
 func (x *exchange) commit() error {

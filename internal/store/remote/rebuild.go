@@ -129,7 +129,7 @@ func (k *Keeper) rebuild(cp *Checkpoint, lost []*shardfile.File, fill func(*rebu
 	}
 	for _, f := range lost {
 		catalog := &shardfile.File{Level: f.Level, After: f.After, Index: f.Index}
-		if err := r.spool(catalog, func(out io.Writer) error { return writeCatalog(out, f.Segment) }); err != nil {
+		if err := r.spool(catalog, f.WriteCatalog); err != nil {
 			return err
 		}
 	}
@@ -179,7 +179,9 @@ func (r *rebuilding) take(ctx context.Context, from shardfile.Stretch, whole *se
 		known = append(known, r.sound[f])
 	}
 	part := &shardfile.File{Level: r.old[0].Level, After: max(from.After, lost.After), Index: min(from.Index, lost.Index)}
-	if err := r.spool(part, func(out io.Writer) error { return whole.ExtractWith(ctx, out, from.Samples, known, nil) }); err != nil {
+	if err := r.spool(part, func(out io.Writer) error {
+		return whole.ExtractWith(ctx, out, from.Samples, known, segment.Revision{Within: segment.NoTimes()})
+	}); err != nil {
 		return err
 	}
 	r.samples += part.Samples

@@ -203,3 +203,29 @@ func TestAFilterOfRecordsOutlastsAMergeAndSparesTheirTable(t *testing.T) {
 	}
 	require.Less(t, searched, 30)
 }
+
+func TestARevisedCatalogIsOneOfTheRevisedSeries(t *testing.T) {
+	revise := func(e *Entry) error {
+		switch e.Key.Lo % 5 {
+		case 0:
+			e.Range = NoTimes()
+		case 1:
+			e.MaxT += int64(e.Key.Lo % 900)
+		case 2:
+			e.Note = "n"
+		}
+		return nil
+	}
+	within := Range{-100, 1200}
+	var want []Entry
+	for _, e := range entries(2000) {
+		if e.Overlaps(within.MinT, within.MaxT) && revise(&e) == nil && e.MinT <= e.MaxT {
+			want = append(want, e)
+		}
+	}
+	s := catalogOf(t, entries(2000))
+	revised := build(t, func(out io.Writer) error {
+		return s.ExtractWith(t.Context(), out, AllTimes(), nil, Revision{within, revise})
+	})
+	require.Equal(t, told(t, catalogOf(t, want)), told(t, revised))
+}

@@ -22,8 +22,8 @@ func mergedSource(ctx context.Context, inputs []*Segment, opts MergeOptions) (ca
 		source.rows += rows
 		source.pages += s.pages.len()
 		need += s.labelIndexMemory()
-		if newest := max(s.MaxT, s.Retired.MaxT); opts.CompressesPages && newest > math.MinInt64+coldAfter {
-			source.coldBefore = max(source.coldBefore, newest-coldAfter)
+		if opts.CompressesPages {
+			source.coldBefore = max(source.coldBefore, s.coldBefore())
 		}
 	}
 	source.passes = int(1 + need/cmp.Or(opts.Memory, math.MaxInt64))
@@ -79,6 +79,12 @@ func (in *catalogInput) advance(floor int64) error {
 	}
 }
 
+// entry returns the series in hand, without its labels.
+func (in *catalogInput) entry() Entry {
+	p, row := in.pages.p, in.rest[0]
+	return Entry{Key: in.key, Range: in.life, Note: p.Note(row), Place: p.Place(row)}
+}
+
 func mergeCatalogs(ctx context.Context, d *pageDraft, segments []*Segment, floor int64) error {
 	defer runtime.KeepAlive(segments)
 	var inputs []*catalogInput
@@ -125,8 +131,7 @@ func mergeCatalogs(ctx context.Context, d *pageDraft, segments []*Segment, floor
 
 // absorb joins all listings of the series in hand, without its labels. The result takes the place of the last of them.
 func (in *catalogInput) absorb(inputs []*catalogInput, floor int64) (e Entry, isLast bool, err error) {
-	p, row := in.pages.p, in.rest[0]
-	e = Entry{Key: in.key, Range: in.life, Note: p.Note(row), Place: p.Place(row)}
+	e = in.entry()
 	isLast = true
 	isLater := false // the other input is
 	for i := 0; i < len(inputs) && err == nil; i++ {

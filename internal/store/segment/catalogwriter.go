@@ -24,9 +24,14 @@ type catalogSource struct {
 	addTo func(*pageDraft) error
 }
 
-// sortedSource takes series in any order, and reorders them. It keeps the order of siblings that ended together.
-func sortedSource(rows []Entry) catalogSource {
+// sortInCatalog keeps the order of siblings that ended together.
+func sortInCatalog(rows []Entry) {
 	slices.SortStableFunc(rows, func(a, b Entry) int { return CompareInCatalog(a.Key, a.MaxT, b.Key, b.MaxT) })
+}
+
+// sortedSource takes series in any order, and reorders them.
+func sortedSource(rows []Entry) catalogSource {
+	sortInCatalog(rows)
 	return sourceInOrder(len(rows), func(i int) Key { return rows[i].Key }, func(i int) Entry { return rows[i] })
 }
 

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"math"
+
 	"github.com/klauspost/compress/s2"
 
 	"harborline.example/tidemark/internal/store/block"
@@ -18,6 +20,10 @@ const (
 	// coldAfter is how much older than the newest time of its file a page's first series must be.
 	coldAfter = 3600_000
 )
+
+func (s *Segment) coldBefore() int64 {
+	return max(s.MaxT, s.Retired.MaxT, math.MinInt64+coldAfter) - coldAfter
+}
 
 // compressPage appends a page compressed, and reports whether that has saved much.
 func compressPage(dst, body []byte) (_ []byte, isWorthIt bool) {

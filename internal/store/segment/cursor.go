@@ -262,12 +262,6 @@ func (s *Segment) Select(ms []*labels.Matcher, mint, maxt int64, visit func(Entr
 	})
 }
 
-// Listings returns the retired series whose lives overlap a range.
-func (s *Segment) Listings(in Range) (retired []Entry, err error) {
-	err = s.Select(nil, in.MinT, in.MaxT, func(e Entry) { retired = append(retired, e) })
-	return retired, err
-}
-
 // eachValue visits the values that a label has in the wanted rows, or with LabelNames the names of their labels.
 func (p *Page) eachValue(label string, visit func(string)) {
 	for i := range p.columns {

@@ -120,11 +120,7 @@ func (s *Segment) Recover(ctx context.Context, out io.Writer, r Recovery) (lacki
 	if err != nil {
 		return nil, err
 	}
-	retired, err := s.Listings(AllTimes())
-	if err != nil {
-		return nil, err
-	}
-	return lacking, w.Finish(retired)
+	return lacking, w.finishLike(ctx, s, Revision{Within: AllTimes()})
 }
 
 // doubts is a set of reasons for which a donor's sample may not be the object's. Bit 0 says that another file has it, and

@@ -19,15 +19,11 @@ func (s *Segment) Extent() Extent { return Extent{s.Range, s.Retired} }
 
 // Extract writes a segment that holds a part of s, less the samples that any of the others has.
 func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, others []*Segment) error {
-	retired, err := s.Listings(part.Retired)
-	if err != nil {
-		return err
-	}
-	return s.ExtractWith(ctx, out, part.Samples, others, retired)
+	return s.ExtractWith(ctx, out, part.Samples, others, Revision{Within: part.Retired})
 }
 
 // ExtractWith is Extract for a caller that chooses the catalog.
-func (s *Segment) ExtractWith(ctx context.Context, out io.Writer, times Range, others []*Segment, retired []Entry) (err error) {
+func (s *Segment) ExtractWith(ctx context.Context, out io.Writer, times Range, others []*Segment, retired Revision) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	w := NewWriter(out)
 	x := extraction{s: s, w: w, times: times, others: others, known: block.Samples{Reduce: block.Ignore}}
@@ -36,7 +32,7 @@ func (s *Segment) ExtractWith(ctx context.Context, out io.Writer, times Range, o
 			return err
 		}
 	}
-	return w.Finish(retired)
+	return w.finishLike(ctx, s, retired)
 }
 
 // extraction is the work of Extract on samples.

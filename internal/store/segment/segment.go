@@ -45,15 +45,16 @@ type Segment struct {
 	Checksum uint32 // of the whole file
 	Dense    bool   // its samples were packed to be small, not quick to read
 
-	data           []byte
-	records, pages table
-	catalogBytes   int64 // about
-	labels         labelIndex
-	recordFilter   filter                   // or nil
-	keys           atomic.Pointer[keyIndex] // nil if the file has none, until one is needed
-	totals         totalsSection
-	remote         *remote  // nil unless it is a stub
-	sourcePages    sync.Map // by metric: what pagesBySource has returned
+	data               []byte
+	records, pages     table
+	hasCompressedPages bool
+	catalogBytes       int64 // about
+	labels             labelIndex
+	recordFilter       filter                   // or nil
+	keys               atomic.Pointer[keyIndex] // nil if the file has none, until one is needed
+	totals             totalsSection
+	remote             *remote  // nil unless it is a stub
+	sourcePages        sync.Map // by metric: what pagesBySource has returned
 }
 
 // Open maps a file and checks its footer.
@@ -159,7 +160,7 @@ func (s *Segment) readSections(sections []byte) error {
 				return block.ErrCorrupt
 			}
 		case compressedPagesField:
-			r.Uvarint()
+			s.hasCompressedPages = r.Uvarint() != 0
 		case recordFilterField:
 			in := block.NewInput(r.Rest())
 			if err := s.openRecordFilter(&in); err != nil {

@@ -86,7 +86,7 @@ func (s *Segment) eachEntry(ctx context.Context, visit func(i int) error) (err e
 }
 
 // stubWithout is Without for a stub. The samples stay in the bucket, and the new stub masks them.
-func (s *Segment) stubWithout(ctx context.Context, out io.Writer, r *Removal, retired []Entry) error {
+func (s *Segment) stubWithout(ctx context.Context, out io.Writer, r *Removal, retired catalogSource) error {
 	w := newStubWriter(out, s)
 	digests := block.NewInput(s.remote.digests)
 	err := s.eachEntry(ctx, func(i int) error {
@@ -108,7 +108,7 @@ func (s *Segment) stubWithout(ctx context.Context, out io.Writer, r *Removal, re
 	if err != nil {
 		return err
 	}
-	return w.finish(s.remote.object, parts.entries, s.totals, sortedSource(retired))
+	return w.finish(s.remote.object, parts.entries, s.totals, retired)
 }
 
 // Localize writes an ordinary segment with all that a stub has. samples is the whole of its object.
@@ -125,11 +125,7 @@ func (s *Segment) Localize(ctx context.Context, out io.Writer, samples *Segment)
 	if err != nil {
 		return err
 	}
-	retired, err := s.Listings(AllTimes())
-	if err != nil {
-		return err
-	}
-	return w.Finish(retired)
+	return w.finishLike(ctx, s, Revision{Within: AllTimes()})
 }
 
 func (w *Writer) keptRecord(stub, samples *Segment, k Key, at int) error {

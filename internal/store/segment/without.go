@@ -3,7 +3,6 @@ package segment
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"math"
 	"runtime/debug"
@@ -139,11 +138,17 @@ func (s *Segment) loadWithout(k Key, r *Removal, mint, maxt int64, dst *block.Sa
 	return err
 }
 
-// Without writes a segment that is s without a removal. left gives the range of the samples that a series keeps within
+// Without writes a segment that is s without a removal. left gets no labels, and gives the range of the samples that a series keeps within
 // a listing, in all of the shard's files. So each listing ends at a sample, which the series' later lives cover.
 func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left func(Entry) (Range, error)) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
-	retired, err := s.listingsWithout(r, left)
+	revise := func(e *Entry) (err error) {
+		if e.Overlaps(r.MinT, r.MaxT) && r.Has(e.Key) {
+			e.Range, err = left(*e)
+		}
+		return err
+	}
+	retired, err := s.revisedSource(ctx, Revision{Within: AllTimes(), Revise: revise})
 	if err != nil {
 		return err
 	}
@@ -160,19 +165,7 @@ func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left f
 	if err != nil {
 		return err
 	}
-	return w.Finish(retired)
-}
-
-func (s *Segment) listingsWithout(r *Removal, left func(Entry) (Range, error)) (retired []Entry, err error) {
-	failed := s.Select(nil, math.MinInt64, math.MaxInt64, func(e Entry) {
-		if err == nil && e.Overlaps(r.MinT, r.MaxT) && r.Has(e.Key) {
-			e.Range, err = left(e)
-		}
-		if e.MinT <= e.MaxT {
-			retired = append(retired, e)
-		}
-	})
-	return retired, errors.Join(err, failed)
+	return w.finish(retired)
 }
 
 func (w *Writer) recordWithout(s *Segment, k Key, at int, r *Removal) error {
