@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -45,7 +46,7 @@ func (sh *Shard) earlierLabels(st *snapshot) earlierLabels {
 	return earlierLabels{l, read.state[l.pairs.from:l.pairs.to], read.state[l.sets.from:l.sets.to]}
 }
 
-// sizeFrame begins a frame that decoders skip. It has the size of the whole state, which spares a copy at each later frame.
+// sizeFrame begins the last frame, which decoders skip. It has the size of the whole state, which spares a copy at each later frame.
 const sizeFrame = "\x5d\x2a\x4d\x18\x08\x00\x00\x00"
 
 // newEncoder is for a pool. An encoder keeps its last output alive, which may be the state of a very large shard.
@@ -70,7 +71,6 @@ func (s *Store) compress(st *snapshot, w *seriesWriter, earlier earlierLabels) (
 	defer s.encoders.Put(encoder)
 	const usualRatio = 2
 	out := make([]byte, 0, len(earlier.pairFrames)+len(earlier.setFrames)+len(w.digests)+(len(added.Pairs)+len(w.slots))/usualRatio)
-	out = append(out, sizeFrame+"12345678"...)
 	size := earlier.PairBytes + earlier.SetBytes
 	addFrame := func(data []byte) {
 		if len(data) > 0 {
@@ -95,7 +95,7 @@ func (s *Store) compress(st *snapshot, w *seriesWriter, earlier earlierLabels) (
 
 	addFrame(w.slots)
 	addFrame(tail)
-	binary.LittleEndian.PutUint64(out[len(sizeFrame):], uint64(size))
+	out = binary.LittleEndian.AppendUint64(append(out, sizeFrame...), uint64(size))
 	// A series that a deletion has left with no samples retires without a trace, so its labels must not be taken over.
 	if w.hasEmptySeries && l.removal > 0 {
 		l = savedLabels{}
@@ -132,7 +132,7 @@ func (s *Store) unpackState(packed []byte) (state, error) {
 		return s.emptyState(), nil
 	}
 	var room []byte
-	if at := len(sizeFrame); len(packed) >= at+8 && string(packed[:at]) == sizeFrame {
+	if at := len(packed) - 8; at > 0 && bytes.HasSuffix(packed[:at], []byte(sizeFrame)) {
 		const slack, mostRatio = 64, 64 // The decoder wants some room behind the end, and a damaged size must not take all memory.
 		room = slices.Grow(room, int(min(binary.LittleEndian.Uint64(packed[at:]), mostRatio*uint64(len(packed))))+slack)
 	}
