@@ -18,6 +18,12 @@ It cost the flood of churn its slack, which went from 94% of `--memory` to 107. 
 
 Pairs that are packed would halve that text, since most of it is hexadecimal. But every reader borrows a pair's bytes as a string, so it was not tried.
 
+## A flood of queries lowered the limit
+
+At the peak on six nodes, with a rollout and a zone lost, one node's limit fell from 127 million to 84 while it counted 76. The limit went by the least uncounted heap of three collections.
+But what is allocated during a collection counts as live, and under overload every collection found 2 to 3 GB more. Queries could thus have cost the node new series for good.
+The limit now goes by the least of 20 minutes. The ceiling still follows each collection, and makes a sender wait. This was not run again at full size.
+
 ## After an outage
 
 With all series late, reviews and recounts took 30% of a node's CPU. Siblings have the same times, so one finding now serves a run of them, and the ledger hears of the run once. The job's position among the labels is remembered for each metric.
@@ -30,7 +36,14 @@ With all series late, reviews and recounts took 30% of a node's CPU. Siblings ha
 Its series all have one job and one time, which is the best case for the ledger.
 
 In steady ingest, reviews were still 3 to 7% of a node's CPU. A node of 35 million series now reviews once a minute, and not every 17 s. A silent series therefore leaves the counts up to 45 s later.
-Joining huge pages took 4 to 10%. The runtime keeps splitting the stretches that hold garbage, so each is now joined at most every two hours. @FULL@
+Joining huge pages took 4 to 10%. The runtime keeps splitting the stretches that hold garbage, so each is now joined at most every two hours.
+
+| cores of all nodes, ingest alone, one run each | nine nodes, before | six nodes, after |
+|---|---|---|
+| joining huge pages | 0.45 | 0.30 |
+| reviews | 0.36 | no review fell in the profiles |
+
+Both profiles were taken within minutes of the first scrape, when the whole heap is still to be joined. So the saving on joins is not shown to be this change's.
 
 ## The collector's slack
 

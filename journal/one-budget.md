@@ -26,11 +26,13 @@ But caches, summaries and the series limit go by the pools' peak. Otherwise each
 
 | | before | after |
 |---|---|---|
-| `BenchmarkFloods/rollouts`, 70 s, alternately | @ROLD@ | @RNEW@ |
-| `BenchmarkGatewayFloods/everything`, 30 s, alternately | @GOLD@ | @GNEW@ |
-| `BenchmarkFloods/all_at_once`, 110 s | 102 (one run, and 103 earlier) | @ANEW@ |
+| `BenchmarkFloods/rollouts`, 70 s, alternately | 147, 112, 101 | 92, 92, 93 |
+| `BenchmarkGatewayFloods/everything`, 30 s, alternately | 164, 171, 168 | 92, 87, 94 |
+| `BenchmarkFloods/all_at_once`, 110 s | 102 (one run, and 103 earlier) | 96, 93, 99 |
 
-The floods have no seed; their timing differs at each run. The steady job lost no write in any. The last leaves little room: a shard there is a quarter of the node, and its checkpoint cannot be refused.
+The floods have no seed; their timing differs at each run. The steady job lost no write in any. The third runs shared their cores with another cluster.
+The last flood leaves little room: a shard there is a quarter of the node, and its checkpoint cannot be refused. Its 99 came while new series took 50 MB in a second, and the summaries' budget was that of the last tick. A growing part now asks for it anew.
+Each kind of request alone, from 64 clients, took the gateway to at most 89.
 
 ## What each step gave
 

@@ -98,7 +98,7 @@ func (l *seriesLimit) measureLocked() {
 	m.series.Set(series.Bytes + m.memory.Flushable)
 	if uncounted, collection := m.budget.Uncounted(); collection != m.collection {
 		m.collection = collection
-		m.memory.Collected(m.series.Used() + uncounted)
+		m.memory.Collected(m.series.Used()+uncounted, time.Now())
 	}
 
 	room := m.memory.Room()

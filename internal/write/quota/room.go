@@ -3,6 +3,7 @@ package quota
 import (
 	"math"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
@@ -36,6 +37,10 @@ const (
 // have no room. From 512 MiB on there are none: they came on top of the ceiling, and left the collector no room.
 func (m *Memory) excused() int64 { return max(32<<20-m.Total/16, 0) }
 
+// A flood of queries makes every collection find gigabytes more, since what is allocated during one counts as live. The limit
+// goes by what has stayed for two of these periods, or queries could cost a node new series for good.
+const settlePeriod = 10 * time.Minute
+
 // Memory turns a node's measured memory into Room. The zero value with Total set is that of an empty node.
 type Memory struct {
 	Total int64 // --memory
@@ -46,12 +51,21 @@ type Memory struct {
 
 	// others has the rest of the heap, such as indexes and buffers, at the last collections. The newest is first.
 	others [3]int64
+	// settled has the least of the rest in each of the last periods of settlePeriod. The one that began at periodBegan is first.
+	settled     [3]int64
+	periodBegan time.Time
 }
 
 // Collected takes the heap that a collection has found live, less what summaries and queries had.
-func (m *Memory) Collected(heap int64) {
+func (m *Memory) Collected(heap int64, now time.Time) {
 	copy(m.others[1:], m.others[:])
 	m.others[0] = max(heap-m.Series.Bytes-m.Flushable-m.excused(), 0)
+	if now.Sub(m.periodBegan) >= settlePeriod {
+		m.periodBegan = now
+		copy(m.settled[1:], m.settled[:])
+		m.settled[0] = m.others[0]
+	}
+	m.settled[0] = min(m.settled[0], m.others[0])
 }
 
 // Held returns the bytes that summaries and queries cannot have.
@@ -76,8 +90,9 @@ func (m *Memory) Room() Room {
 	// A series that is refused at a limit is lost, so one collection in the middle of a large merge must not lower those.
 	checkpoint := max(m.LargestShard-m.share(checkpointPercent), 0)
 	resident := m.share(residentPercent) - checkpoint - slices.Min(m.others[:])
+	settled := m.share(residentPercent) - checkpoint - slices.Min(m.settled[:])
 	return Room{
-		Counted:  fit(min(m.share(countedPercent), resident/4*3)),
+		Counted:  fit(min(m.share(countedPercent), settled/4*3)),
 		Resident: fit(resident),
 		Most:     fit(m.share(mostPercent) - checkpoint - m.others[0] - m.Flushable),
 	}

@@ -28,13 +28,19 @@ func TestTheLimitIsTwoFifthsOfTheMemoryWhateverASeriesTakes(t *testing.T) {
 func TestHeapThatNoCountKnowsLowersTheCeilingAtOnceAndTheLimitsIfItStays(t *testing.T) {
 	m := Memory{Total: 10 * gib, Series: store.SeriesMemory{Weight: 10_000_000, Bytes: 2 * gib}}
 	before := m.Room()
-	m.Collected(8 * gib)
+	now := time.Now()
+	m.Collected(8*gib, now)
 	require.True(t, m.IsTight())
 	require.Less(t, m.Room().Most, m.Series.Weight)
 	require.Equal(t, before.Counted, m.Room().Counted)
 
-	m.Collected(6 * gib)
-	m.Collected(6 * gib)
+	for range 19 {
+		now = now.Add(time.Minute)
+		m.Collected(6*gib, now)
+		require.Equal(t, before.Counted, m.Room().Counted, "a flood of queries costs no series")
+	}
+	require.Less(t, m.Room().Resident, m.Series.Weight*11/10)
+	m.Collected(6*gib, now.Add(time.Minute))
 	room := m.Room()
 	require.Less(t, room.Counted, m.Series.Weight)
 	require.Greater(t, room.Most, room.Resident+room.Counted/reservePart, "the reserve fits below the ceiling")
@@ -56,7 +62,7 @@ func TestSamplesLowerOnlyTheCeiling(t *testing.T) {
 	before := m.Room()
 	m.Flushable = 2 * gib
 	for range 3 {
-		m.Collected(4 * gib)
+		m.Collected(4*gib, time.Now())
 	}
 	require.Equal(t, before.Counted, m.Room().Counted)
 	require.Equal(t, before.Resident, m.Room().Resident)

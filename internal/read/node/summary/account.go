@@ -36,6 +36,7 @@ func (a *account) Load() int64     { return a.pool.Used() }
 
 // isOverrun reports whether parts must stop growing. A summary that was started within the budget gets some slack to finish.
 func (a *account) isOverrun() bool {
+	a.keeper.followSpare() // New series can take a tenth of a small node between two ticks.
 	budget := a.keeper.Budget()
 	if a.Load()-budget > max(budget/8, leastRunBytes) {
 		return true

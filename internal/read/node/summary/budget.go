@@ -29,6 +29,12 @@ type eviction struct {
 // Budget returns the bytes that summaries may use at present.
 func (k *Keeper) Budget() int64 { return k.cfg.Budget + k.spare.Load() }
 
+func (k *Keeper) followSpare() {
+	if k.cfg.Spare != nil {
+		k.spare.Store(k.cfg.Spare())
+	}
+}
+
 // Bytes returns what summaries take at present.
 func (k *Keeper) Bytes() int64 { return max(k.bytes.Load(), 0) }
 

@@ -43,7 +43,7 @@ type Config struct {
 	Shards  Shards
 	Budget  int64            // bytes for all summaries; 0 is no limit
 	Upkeep  time.Duration    // the time in each minute that upkeep may take, on all cores together; 0 is no limit
-	Spare   func() int64     // further bytes that they may use for now, or fewer if negative; asked at each tick, and may be nil
+	Spare   func() int64     // further bytes that they may use for now, or fewer if negative; it must be quick, and may be nil
 	Process *memory.Budget   // may be nil
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
@@ -200,9 +200,7 @@ func (k *Keeper) tick(ctx context.Context) {
 	k.tickMu.Lock()
 	defer k.tickMu.Unlock()
 	began := time.Now()
-	if k.cfg.Spare != nil {
-		k.spare.Store(k.cfg.Spare())
-	}
+	k.followSpare()
 	st := k.reconcile()
 	k.interner.age(st.clock.Load())
 	k.visitDue(ctx, st)
