@@ -11,7 +11,6 @@ Models that tested the fixes left these. None has a test yet.
 | A read of dense replicas cannot be cancelled while it chooses among them. | Read. |
 | A lone deletion can get 503, "another deletion came first", if a shard fails over meanwhile. | Seen once in a test. It probably met its own first try. |
 | The recorder's scenario `flood-storm` reports violations on a loaded machine. | 6 in one run, none in another, and 28 at a load of nearly 800. Some were queries that missed again after their first hit. |
-| Many long deletions at once may take a gateway past its memory. | 48 took one of 512 MiB to 984, before deletions were sent in parts. |
 | A roll may still wait for summaries that never answered. | 1 of 3 nodes had restarted after 120 s, once, on a crowded machine. |
 | Retries for many stuck shards may hold up writes to a sound one for longer than 7.5 s. | Up to 9 s with 32 such shards, in one run. None failed. |
 | One push of many extra series on a steady target may pass its quota. | Once, 160 under a quota of 110. |

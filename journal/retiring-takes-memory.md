@@ -66,7 +66,7 @@ One run each. The steady job lost no write.
 
 The last peaked before its rollouts, in which no reading passed 89. **It is another cause, and is open.** The queries' `count_over_time` got summaries with a group for each series.
 Those counted 156 MB. But reading them and keeping them up fills tables in `folder.addRows`, which took 130 to 240 MB more, and no budget counts those while they fill.
-To fold a bounded number of groups at a time should mend it. There was no time to build that.
+To fold a bounded number of groups at a time should mend it. There was no time to build that. [One budget](one-budget.md) has since mended it, and found other causes.
 
 ## One query's share
 
