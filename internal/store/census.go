@@ -3,12 +3,15 @@ package store
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -55,24 +58,90 @@ func silenceOf(gap int32) time.Duration {
 	return min(max(missedSamples*time.Duration(gap)*time.Millisecond, minSilence), maxSilence)
 }
 
-// EachLive visits the live series, and their streams beyond pairs.FreeStreams.
-// It lets writes in every so often, so it may miss those that are born meanwhile.
-func (sh *Shard) EachLive(visit func(Vitals)) {
-	const run = 1024
-	list := make([]Vitals, 0, run)
-	for slot, more := 0, true; more; {
-		sh.mu.RLock()
-		for list = list[:0]; slot < int(sh.live.slots()) && len(list) < run; slot++ {
-			if s := sh.live.inSlot(uint32(slot)); s != nil && (!s.is(aStream) || sh.isSurplus(uint32(slot))) {
-				list = append(list, sh.vitals(uint32(slot)))
-			}
+// A LiveRun is some live series, whose labels have not been built.
+type LiveRun struct {
+	Text   labelpool.Text
+	Refs   []labelpool.Ref // in Text
+	Vitals []Vitals        // of the same series, without Labels
+}
+
+// liveRunLen slots are read under one hold of the lock.
+const liveRunLen = 1024
+
+// EachLiveRun visits the live series of one tenant or of tenant.All, but for those of some metrics. Streams beyond
+// pairs.FreeStreams count as series, unless other tenants share the shard. It holds no lock during a visit, so it may miss
+// series that are born meanwhile. It stops at visit's first error.
+func (sh *Shard) EachLiveRun(scope tenant.Scope, hidden []string, visit func(*LiveRun) error) error {
+	var slots []uint32
+	hasAll := scope == tenant.All
+	sh.reading(func() {
+		own := sh.live.metricsOf(tenant.ID(scope))
+		hasAll = hasAll || len(own) == len(sh.live.metrics)
+		for i := 0; i < len(own) && !hasAll; i++ {
+			slots = append(slots, own[i].Slots...)
 		}
-		more = slot < int(sh.live.slots())
-		sh.mu.RUnlock()
-		for _, v := range list {
-			visit(v)
+	})
+	// Another tenant's series may take a slot between two runs.
+	wants := func(metric string) bool { return scope.Has(tenant.OfMetric(metric)) && !slices.Contains(hidden, metric) }
+	var run LiveRun
+	all := make([]uint32, 0, liveRunLen)
+	for from, more := 0, true; more; from += liveRunLen {
+		sh.reading(func() {
+			if !hasAll {
+				sh.fillRun(&run, slots[from:min(from+liveRunLen, len(slots))], wants)
+				more = from+liveRunLen < len(slots)
+				return
+			}
+			all = all[:0]
+			for slot := from; slot < min(from+liveRunLen, int(sh.live.slots())); slot++ {
+				all = append(all, uint32(slot))
+			}
+			sh.fillRun(&run, all, wants)
+			more = from+liveRunLen < int(sh.live.slots())
+		})
+		if err := visit(&run); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// fillRun needs mu.
+func (sh *Shard) fillRun(run *LiveRun, slots []uint32, wants func(metric string) bool) {
+	run.Text = sh.live.pool.Text
+	run.Refs, run.Vitals = run.Refs[:0], run.Vitals[:0]
+	lastMetric, wantsLast := uint32(math.MaxUint32), false
+	for _, slot := range slots {
+		s := sh.live.inSlot(slot)
+		if s == nil {
+			continue
+		}
+		if s.is(aStream) {
+			if !sh.isSurplus(slot) || !wants(sh.live.Value(slot, segment.NameLabel)) {
+				continue
+			}
+		} else {
+			if metric := sh.live.metricAt(s, slot); metric != lastMetric {
+				lastMetric, wantsLast = metric, wants(sh.live.metrics[metric].name)
+			}
+			if !wantsLast {
+				continue
+			}
+		}
+		run.Refs = append(run.Refs, sh.live.labelsAt(slot))
+		run.Vitals = append(run.Vitals, sh.timesOf(slot))
+	}
+}
+
+// EachLive visits what EachLiveRun does for all tenants, one series at a time and with its labels.
+func (sh *Shard) EachLive(visit func(Vitals)) {
+	_ = sh.EachLiveRun(tenant.All, nil, func(run *LiveRun) error { // It has no error of its own.
+		for i, v := range run.Vitals {
+			v.Labels = run.Text.Labels(run.Refs[i])
+			visit(v)
+		}
+		return nil
+	})
 }
 
 // isSurplus reports whether a slot is a stream other than the pairs.FreeStreams of its series that have the newest samples.
@@ -90,13 +159,7 @@ func (sh *Shard) isSurplus(slot uint32) bool {
 	return newer >= pairs.FreeStreams
 }
 
-func (sh *Shard) vitals(slot uint32) Vitals {
-	v := sh.timesOf(slot)
-	v.Labels = sh.live.labels(slot)
-	return v
-}
-
-// timesOf is vitals without the labels.
+// timesOf returns a series' Vitals without its labels.
 func (sh *Shard) timesOf(slot uint32) Vitals {
 	s := sh.live.heldAt(slot)
 	v := Vitals{Oldest: s.oldest, Newest: s.newest, Opened: sh.arrivals.since}

@@ -7,7 +7,9 @@ func (sh *Shard) Verify() error { return sh.verify(unpaced) }
 func (sh *Shard) EachSlot(visit func(Vitals)) {
 	sh.reading(func() {
 		for slot := range sh.live.all {
-			visit(sh.vitals(slot))
+			v := sh.timesOf(slot)
+			v.Labels = sh.live.labels(slot)
+			visit(v)
 		}
 	})
 }

@@ -47,41 +47,6 @@ func cutBoundary(ms []*labels.Matcher) (_ tenant.ID, rest []*labels.Matcher, fou
 	return tenant.Default, ms, false
 }
 
-// EachLiveOf is EachLive for one tenant, or for tenant.All. On a shard that several tenants share, it leaves out the streams.
-func (sh *Shard) EachLiveOf(scope tenant.Scope, visit func(Vitals)) {
-	visitOwn := func(v Vitals) { // Another tenant's series may have come meanwhile.
-		if scope.Has(tenant.OfSeries(v.Labels)) {
-			visit(v)
-		}
-	}
-	var slots []uint32
-	hasAll := scope == tenant.All
-	sh.reading(func() {
-		own := sh.live.metricsOf(tenant.ID(scope))
-		hasAll = hasAll || len(own) == len(sh.live.metrics)
-		for i := 0; i < len(own) && !hasAll; i++ {
-			slots = append(slots, own[i].Slots...)
-		}
-	})
-	if hasAll {
-		sh.EachLive(visitOwn)
-	}
-	var list []Vitals
-	for some := range slices.Chunk(slots, 1024) {
-		list = list[:0]
-		sh.reading(func() {
-			for _, slot := range some {
-				if sh.live.inSlot(slot) != nil {
-					list = append(list, sh.vitals(slot))
-				}
-			}
-		})
-		for _, v := range list {
-			visitOwn(v)
-		}
-	}
-}
-
 // HasSeriesOf reports whether a tenant has any series here, live or retired.
 func (sh *Shard) HasSeriesOf(id tenant.ID) (bool, error) {
 	metrics := ListValues(segment.NameLabel).WithAllLive()

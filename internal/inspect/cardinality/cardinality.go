@@ -6,7 +6,6 @@ package cardinality
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/gob"
 	"maps"
 	"math"
@@ -29,6 +28,9 @@ const (
 	maxNamed, maxPairs = 10_000, 500
 	// sampled is how many values of a label are kept: those with the lowest hashes. They tell what share of all is growth.
 	sampled = 1024
+
+	// BytesPerPair is about what a Counter takes for a pair besides its text.
+	BytesPerPair = 160
 )
 
 // Count is a number of live series.
@@ -84,6 +86,7 @@ type Counter struct {
 	places map[labels.Label]int
 	pairs  []pair
 	bytes  int64
+	pause  func()
 }
 
 type pair struct {
@@ -93,22 +96,58 @@ type pair struct {
 
 // NewCounter starts a count at a time in Unix milliseconds.
 func NewCounter(now int64) *Counter {
-	return &Counter{since: now - Window.Milliseconds(), total: newTally(), places: map[labels.Label]int{}}
+	return &Counter{since: now - Window.Milliseconds(), total: newTally(), places: map[labels.Label]int{}, pause: func() {}}
 }
+
+// PauseBy has the counter call pause for each pair of a long loop.
+func (c *Counter) PauseBy(pause func()) { c.pause = pause }
+
+// A Kind is what a live series does to growth.
+type Kind int
+
+// The kinds.
+const (
+	Steady Kind = iota
+	New
+	Ended
+	kinds
+)
 
 // Add counts a series, given the times of its first and last samples.
 func (c *Counter) Add(lset labels.Labels, oldest, newest int64, ended bool) {
-	n := Count{Series: 1}
+	var one [kinds]int64
+	one[c.AddUnlabelled(oldest, newest, ended)] = 1
+	lset.Range(func(l labels.Label) { c.AddPair(l, one) })
+}
+
+// AddUnlabelled is Add for a caller that counts the pairs by itself, and gives the sums to AddPair.
+func (c *Counter) AddUnlabelled(oldest, newest int64, ended bool) Kind {
+	t := c.total
+	t.Series++
+	t.Oldest, t.Newest = min(t.Oldest, oldest), max(t.Newest, newest)
 	switch {
 	case oldest > newest: // its samples have been deleted
 	case oldest > c.since:
-		n.New = 1
+		t.New++
+		return New
 	case ended && newest > c.since:
-		n.Ended = 1
+		t.Ended++
+		return Ended
 	}
-	t := c.total
-	t.Count, t.Oldest, t.Newest = t.plus(n), min(t.Oldest, oldest), max(t.Newest, newest)
-	lset.Range(func(l labels.Label) { c.add(l, n) })
+	return Steady
+}
+
+// AddPair counts the live series of each Kind that have a pair.
+func (c *Counter) AddPair(l labels.Label, series [kinds]int64) {
+	c.add(l, Count{Series: series[Steady] + series[New] + series[Ended], New: series[New], Ended: series[Ended]})
+}
+
+// Grow makes room for so many more pairs.
+func (c *Counter) Grow(pairs int) {
+	c.pairs = slices.Grow(c.pairs, pairs)
+	if len(c.places) == 0 {
+		c.places = make(map[labels.Label]int, pairs)
+	}
 }
 
 // AddRetired counts a series that is no longer live, but has a sample within the Window.
@@ -122,12 +161,11 @@ func (c *Counter) AddRetired(lset labels.Labels, oldest int64) {
 }
 
 func (c *Counter) add(l labels.Label, n Count) {
-	const bytesPerPair = 160
 	i, ok := c.places[l]
 	if !ok {
 		l = labels.Label{Name: strings.Clone(l.Name), Value: strings.Clone(l.Value)}
 		i = len(c.pairs)
-		c.bytes = c.bytes + int64(bytesPerPair+len(l.Name)+len(l.Value))
+		c.bytes = c.bytes + int64(BytesPerPair+len(l.Name)+len(l.Value))
 		c.places[l], c.pairs = i, append(c.pairs, pair{Label: l})
 	}
 	c.pairs[i].Count = c.pairs[i].plus(n)
@@ -141,6 +179,7 @@ func (c *Counter) Absorb(o *Counter) {
 	c.total.absorb(o.total)
 	for _, p := range o.pairs {
 		c.add(p.Label, p.Count)
+		c.pause()
 	}
 }
 
@@ -160,6 +199,7 @@ func (c *Counter) Shrink() {
 		} else {
 			c.total.note(p)
 		}
+		c.pause()
 	}
 }
 
@@ -172,18 +212,19 @@ func (t *Tally) note(p pair) {
 
 // listed returns the pairs that a tally names, which may repeat.
 func (c *Counter) listed() []pair {
-	var metrics, jobs, others []pair
-	for _, p := range c.pairs {
-		switch p.Name {
+	metrics, jobs, others := newNotable(maxNamed), newNotable(maxNamed), newNotable(maxPairs)
+	for i := range c.pairs {
+		switch p := &c.pairs[i]; p.Name {
 		case model.MetricNameLabel:
-			metrics = append(metrics, p)
+			metrics.offer(p)
 		case model.JobLabel:
-			jobs = append(jobs, p)
+			jobs.offer(p)
 		default:
-			others = append(others, p)
+			others.offer(p)
 		}
+		c.pause()
 	}
-	return slices.Concat(notable(metrics, maxNamed), notable(jobs, maxNamed), notable(others, maxPairs))
+	return slices.Concat(metrics.pairs(), jobs.pairs(), others.pairs())
 }
 
 // Encode returns the tally.
@@ -192,6 +233,7 @@ func (c *Counter) Encode() []byte {
 	t.absorb(c.total)
 	for _, p := range c.pairs {
 		t.note(p)
+		c.pause()
 	}
 	for _, p := range c.listed() {
 		t.Labels[p.Name].Values[p.Value] = p.Count
@@ -202,17 +244,6 @@ func (c *Counter) Encode() []byte {
 	var out bytes.Buffer
 	_ = gob.NewEncoder(&out).Encode(t) // its types always encode
 	return out.Bytes()
-}
-
-// notable returns the n largest pairs and the n that grow fastest, which may repeat.
-func notable(all []pair, n int) []pair {
-	if len(all) <= n {
-		return all
-	}
-	slices.SortFunc(all, func(a, b pair) int { return cmp.Compare(b.Series, a.Series) })
-	largest := slices.Clone(all[:n])
-	slices.SortFunc(all, func(a, b pair) int { return cmp.Compare(b.growth(), a.growth()) })
-	return append(largest, all[:n]...)
 }
 
 func (l *Label) sample(hash uint64, n Count) {
