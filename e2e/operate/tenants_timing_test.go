@@ -23,7 +23,7 @@ import (
 var (
 	teams        = flag.Int("teams", 1000, "for BenchmarkTenants: each has 2,000 series")
 	teamMetrics  = flag.Int("team-metrics", 200, "for BenchmarkTenants: the metrics among which a team's series are spread")
-	teamsProgram = flag.String("teams-program", "", "for BenchmarkTenants: another build to run")
+	teamsProgram = flag.String("teams-program", "", "for BenchmarkTenants and BenchmarkNeighbour: another build to run")
 )
 
 // teamScrape is two targets of 1,000 series each. Half of the series are in a tenth of the metrics.
@@ -142,75 +142,4 @@ func BenchmarkSmallTenant(b *testing.B) {
 	}
 	time.Sleep(10 * time.Second)
 	measure("beside")
-}
-
-// BenchmarkNeighbour logs what becomes of one tenant's ad hoc queries and writes: alone, and while another floods the cluster
-// with queries and then with writes. Run it with -benchtime 1x.
-func BenchmarkNeighbour(b *testing.B) {
-	const phase = 25 * time.Second
-	c := rig.Start(b, rig.Options{Shards: 64, Program: *teamsProgram, Flags: map[string][]string{"": {"--memory", "2GiB"}}})
-	quiet, noisy := c.Of("quiet"), c.Of("noisy")
-	noisy.HTTP = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4000}}
-	write := func(to rig.Client, scrape string) rig.Reply {
-		return to.Send(http.MethodPost, "/api/v1/write", scrape, "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
-	}
-	now := time.Now()
-	var loading sync.WaitGroup
-	for team := range 20 {
-		loading.Go(func() {
-			for at := now.Add(-5 * time.Minute); at.Before(now); at = at.Add(15 * time.Second) {
-				write(quiet, teamScrape(team, at))
-				write(noisy, teamScrape(team, at))
-			}
-		})
-	}
-	loading.Wait()
-	var serial atomic.Int64
-	ask := func(of rig.Client) rig.Reply {
-		text := fmt.Sprintf(`sum by (job) ({kind!="%d", job!=""})`, 1000+serial.Add(1))
-		return of.Post("/api/v1/query_range", rig.Query{Expr: text, Start: now.UnixMilli() - 5*rig.Minute, End: now.UnixMilli(), Step: 15 * rig.Second, Exact: true}.Form())
-	}
-	scrape := teamScrape(0, now)
-	for _, flood := range []struct {
-		name    string
-		clients int
-		send    func() rig.Reply
-	}{{"alone", 0, nil}, {"queries", 3000, func() rig.Reply { return ask(noisy) }}, {"writes", 1500, func() rig.Reply { return write(noisy, scrape) }}} {
-		var running sync.WaitGroup
-		end := time.Now().Add(phase)
-		for range flood.clients {
-			running.Go(func() {
-				for time.Now().Before(end) {
-					if flood.send().Code/100 != 2 {
-						time.Sleep(time.Second)
-					}
-				}
-			})
-		}
-		running.Go(func() { b.Logf("%s: queries %s", flood.name, timeUntil(end, func() rig.Reply { return ask(quiet) })) })
-		running.Go(func() {
-			b.Logf("%s: writes %s", flood.name, timeUntil(end, func() rig.Reply { return write(quiet, scrape) }))
-		})
-		running.Wait()
-	}
-}
-
-// timeUntil sends four requests a second, and describes their outcomes.
-func timeUntil(end time.Time, send func() rig.Reply) string {
-	took := make([]time.Duration, 4*time.Until(end)/time.Second)
-	var failed atomic.Int64
-	var sending sync.WaitGroup
-	for i := range took {
-		sending.Go(func() {
-			began := time.Now()
-			if send().Code/100 != 2 {
-				failed.Add(1)
-			}
-			took[i] = time.Since(began).Round(time.Millisecond)
-		})
-		time.Sleep(time.Second / 4)
-	}
-	sending.Wait()
-	slices.Sort(took)
-	return fmt.Sprintf("%d of %d failed, p50 %s, p99 %s", failed.Load(), len(took), took[len(took)/2], took[len(took)*99/100])
 }

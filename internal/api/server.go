@@ -31,6 +31,7 @@ import (
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/write/otlp"
 	"harborline.example/tidemark/internal/write/remotewrite"
 	"harborline.example/tidemark/internal/write/route"
@@ -69,6 +70,8 @@ type Config struct {
 	Retention func(context.Context) time.Duration
 	// MayWrite refuses the writes of a tenant that is over its rate, before their bodies are read. It may be nil.
 	MayWrite func(context.Context) error
+	// WriteLimit holds back a tenant whose writes take the cores from others. It may be nil.
+	WriteLimit *sched.WriteLimit
 	// ConfirmLease is route.Lease.Confirm for the lease of a load. It may be nil.
 	ConfirmLease func(ctx context.Context, holder string) error
 	// Deleted is called after each deletion, even one that has failed part of the way. It may be nil.

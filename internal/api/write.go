@@ -35,10 +35,10 @@ func (s *Server) mountWrites() {
 	}
 	// The first paths are Prometheus'. The others are Mimir's and Cortex', and a collector's.
 	for _, path := range []string{"/api/v1/write", "/api/v1/push"} {
-		s.MountForTenant("POST "+path, Write, s.measured("write", s.remoteWrite))
+		s.MountForTenant("POST "+path, Write, s.measured("write", s.limited(s.remoteWrite)))
 	}
 	for _, path := range []string{otlpPath, "/otlp" + otlpSuffix, otlpSuffix} {
-		s.MountForTenant("POST "+path, Write, s.measured("otlp", s.otlpWrite))
+		s.MountForTenant("POST "+path, Write, s.measured("otlp", s.limited(s.otlpWrite)))
 		s.mux.HandleFunc(path, refuseOTLPMethod)
 	}
 }
@@ -54,6 +54,20 @@ func refuseOTLPMethod(w http.ResponseWriter, r *http.Request) {
 
 // Notices says what senders do wrong, for the cluster's status. The Server must have a Writer.
 func (s *Server) Notices() []string { return s.otlp.Suspects().Notices() }
+
+// limited has a write wait for its tenant's share before its body is read.
+func (s *Server) limited(write func(http.ResponseWriter, *http.Request) int) func(http.ResponseWriter, *http.Request) int {
+	if s.cfg.WriteLimit == nil {
+		return write
+	}
+	return func(w http.ResponseWriter, r *http.Request) int {
+		if scope, err := tenant.Of(r.Context()); err == nil { // Otherwise mayWrite refuses it.
+			end := s.cfg.WriteLimit.Begin(r.Context(), scope, r.ContentLength)
+			defer end()
+		}
+		return write(w, r)
+	}
+}
 
 // arrivedKey has the time at which a write's headers had come.
 type arrivedKey struct{}

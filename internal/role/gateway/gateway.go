@@ -88,7 +88,11 @@ func Run(ctx context.Context, cfg Config) error {
 	reach.engine = reader
 	blocking := blockingEngine{reader, limits}
 	listed := running.NewTable(string(p.Self.ID), time.Now)
-	listed.Ended = limits.meter.Asked
+	writeLimit := newWriteLimit(p.Registry)
+	listed.Ended = func(tenants tenant.Scope, dashboard string, took time.Duration) {
+		limits.meter.Asked(tenants, dashboard, took)
+		writeLimit.Meet(tenants)
+	}
 	ctx, stop := context.WithCancel(ctx)
 	known := established{p, agent.Map, reader.Admission()}
 	known.open()
@@ -100,7 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 	checkNow := func() error { return present.CheckPresent(time.Now, writer.SendersNow) }
 	handler := p.API(api.Config{
 		Now: now, CheckNow: checkNow, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: blocking, Ready: inService.ready,
-		Retention: limits.retentionOf, Deleted: deleted, Syntax: syntax,
+		Retention: limits.retentionOf, Deleted: deleted, Syntax: syntax, WriteLimit: writeLimit,
 	})
 	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
 		return unpublishedGrids(agent.Map(), writer, reader, shards), nil
@@ -112,6 +116,7 @@ func Run(ctx context.Context, cfg Config) error {
 	measuring.Go(func() { present.Run(ctx) })
 	measuring.Go(func() { table.Run(ctx, reader.Measure) })
 	measuring.Go(func() { doubted.run(ctx) })
+	measuring.Go(func() { probeCores(ctx, writeLimit, agent.Map, p.Pool) })
 	measuring.Go(func() { limits.keepHearing(ctx) })
 	measuring.Go(func() { known.keepSaving(ctx) })
 	measuring.Go(func() { keepReads(ctx, p, reads) })
