@@ -77,7 +77,9 @@ type queue struct {
 
 	ofDefault   tenantQueue
 	ofOthers    map[tenant.Scope]*tenantQueue
-	tenantClock time.Duration // served, of the tenant that had the last turn
+	tenantClock time.Duration // the highest served at which a tenant has begun a turn
+	lastPart    *tenantQueue  // of the job that joined last
+	mixed       time.Time     // when a job last followed another tenant's
 
 	// The pace is done over busy. Both are in seconds, and fade.
 	done, busy  float64
@@ -168,7 +170,7 @@ func (c *Cores) countRunning(counts func(*Worker) bool) (n int) {
 }
 
 // patientLocked reports whether a worker's job is one that nobody expects soon. Repair is, and so is warm-up unless queries are behind for the lack
-// of it. Fresh work is once a backlog has outlasted a dashboard's first load, and until its client's time runs short.
+// of it. Fresh work is once a backlog has outlasted a dashboard's first load or is in other tenants' way, and until its client's time runs short.
 func (c *Cores) patientLocked(w *Worker) bool {
 	switch q := &c.queues[w.job.class]; {
 	case c.yield == nil:
@@ -178,7 +180,8 @@ func (c *Cores) patientLocked(w *Worker) bool {
 		return !c.behindLocked()
 	case 2*w.job.part.jobs < q.jobs: // The backlog is other tenants'.
 	case w.job.class == Fresh:
-		return q.noted.Sub(q.idle) > paceSpan && q.pressure(q.slowness()).Backlog > Calm && q.noted.Sub(w.job.began) < hopeless
+		lasts := q.noted.Sub(q.idle) > paceSpan || q.isShared()
+		return lasts && q.pressure(q.slowness()).Backlog > Calm && q.noted.Sub(w.job.began) < hopeless
 	}
 	return false
 }

@@ -2,17 +2,21 @@ package sched
 
 import (
 	"cmp"
+	"maps"
 	"time"
 
 	"harborline.example/tidemark/internal/tenant"
 )
 
-// Within a class, the tenants that have jobs get equal shares of the cores, however many jobs each has.
+// Within a class, tenants get equal shares of the cores, however many jobs each has. Time without jobs earns a tenant as much
+// work ahead of the others, up to tenantCredit. So a quiet tenant's query has all the cores, and not half, beside another's flood.
+const tenantCredit = 200 * time.Millisecond
 
-// A tenantQueue is one tenant's part of a queue. It lasts as long as the tenant has jobs there.
+// A tenantQueue is one tenant's part of a queue. It outlasts the tenant's jobs, or a tenant that sends one at a time would always have credit.
 type tenantQueue struct {
 	jobs   int
 	served time.Duration
+	left   time.Time // when its last job did
 }
 
 // BeginFor is Begin for any tenant's job.
@@ -22,7 +26,7 @@ func (c *Cores) BeginFor(owner tenant.Scope, class Class) *Worker {
 	return w
 }
 
-// join counts a job that has come into the queue. Time without work earns its tenant no claim.
+// join counts a job that has come into the queue.
 func (q *queue) join(j *job) {
 	j.part = &q.ofDefault
 	if j.owner != tenant.Default.Scope() {
@@ -30,22 +34,37 @@ func (q *queue) join(j *job) {
 			q.ofOthers = map[tenant.Scope]*tenantQueue{}
 		}
 		if q.ofOthers[j.owner] == nil {
+			q.forgetTenants()
 			q.ofOthers[j.owner] = new(tenantQueue)
 		}
 		j.part = q.ofOthers[j.owner]
 	}
 	if j.part.jobs == 0 {
-		j.part.served = q.tenantClock
+		earned := min(q.noted.Sub(j.part.left), tenantCredit)
+		j.part.served = max(j.part.served-earned, q.tenantClock-tenantCredit)
 	}
+	if q.lastPart != j.part && q.lastPart != nil {
+		q.mixed = q.noted
+	}
+	q.lastPart = j.part
 	j.part.jobs++
 }
 
 func (q *queue) leave(j *job) {
 	j.part.jobs--
-	if j.part.jobs == 0 {
-		delete(q.ofOthers, j.owner)
+	j.part.left = q.noted
+}
+
+// forgetTenants bounds the tenants without jobs. One that is forgotten has all its credit again.
+func (q *queue) forgetTenants() {
+	const mostIdle = 4096
+	if len(q.ofOthers) >= mostIdle+2*q.jobs {
+		maps.DeleteFunc(q.ofOthers, func(_ tenant.Scope, part *tenantQueue) bool { return part.jobs == 0 })
 	}
 }
+
+// isShared reports whether several tenants have had jobs lately.
+func (q *queue) isShared() bool { return !q.mixed.IsZero() && q.noted.Sub(q.mixed) < watchedFor }
 
 // first returns the first waiting worker of the tenant that has been served least.
 func (q *queue) first() *Worker {

@@ -13,7 +13,7 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
-func TestOneTenantsFloodCostsAnotherNoQueryAndAtMostHalfItsPace(t *testing.T) {
+func TestOneTenantsFloodCostsAnotherNoQueryAndNoneOfItsPace(t *testing.T) {
 	const cost = 100 * time.Millisecond
 	for _, tenants := range [][2]tenant.Scope{{"a", "b"}, {"", "b"}, {"a", ""}} {
 		bubble.Test(t, func(t *testing.T) {
@@ -51,9 +51,66 @@ func TestOneTenantsFloodCostsAnotherNoQueryAndAtMostHalfItsPace(t *testing.T) {
 				time.Sleep(time.Second)
 				began := time.Now()
 				require.NoError(t, ask(tenants[1]))
-				require.InEpsilon(t, 2*cost, time.Since(began), 0.05) // on the simulated clock
+				require.InEpsilon(t, cost, time.Since(began), 0.05) // on the simulated clock
 			}
 			require.Positive(t, refused.Load())
 		})
 	}
+}
+
+func TestATenantThatSendsOneJobAtATimeGetsNoMoreThanItsShare(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		node := simulated(1)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var working sync.WaitGroup
+		var turns [2]atomic.Int64
+		for client := range 11 {
+			owner := min(client, 1)
+			working.Go(func() {
+				for ctx.Err() == nil {
+					w := node.BeginFor([]tenant.Scope{"one", "ten"}[owner], Fresh)
+					for range 20 {
+						if w.Wait(ctx) == nil {
+							time.Sleep(Fresh.Turn())
+							turns[owner].Add(1)
+						}
+					}
+					w.End()
+				}
+			})
+		}
+		working.Wait()
+		require.InEpsilon(t, turns[1].Load(), turns[0].Load(), 0.1)
+	})
+}
+
+func TestAQuietTenantsJobTakesAllTheCoresFromAFlood(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const cores, cost = 8, 50 * time.Millisecond
+		node := simulated(cores)
+		ctx, cancel := context.WithCancel(t.Context())
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		defer cancel()
+		for range 100 {
+			flood.Go(func() {
+				w := node.BeginFor("a", Fresh)
+				defer w.End()
+				for w.Expect(cost); ctx.Err() == nil && w.Wait(ctx) == nil; w.Expect(cost) {
+					time.Sleep(Fresh.Turn())
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		capacityOf := func(owner tenant.Scope) int {
+			w := node.BeginFor(owner, Fresh)
+			defer w.End()
+			w.Expect(cost)
+			require.NoError(t, w.Wait(ctx))
+			return w.Capacity()
+		}
+		require.Equal(t, cores-1, capacityOf("b"))
+		require.Zero(t, capacityOf("a"))
+	})
 }

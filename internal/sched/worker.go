@@ -64,11 +64,15 @@ func (w *Worker) Capacity() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	q, size := &c.queues[j.class], time.Duration(j.expected.Load()-j.worked.Load())
-	if len(q.waiting) > 0 && q.waiting[0].job.left < 2*size {
+	// The job passes a larger one, and any of a tenant that will still have had more of the cores when the job is done.
+	passes := func(o *job) bool {
+		return o.left >= 2*size || (j.part != nil && o.part.served > j.part.served+size)
+	}
+	if len(q.waiting) > 0 && !passes(q.first().job) {
 		return 0 // Jobs of about one size are cheaper with one core each.
 	}
 	for _, o := range c.running {
-		if o != w && (o.job == j || o.job.class < j.class || (o.job.class == j.class && o.job.left < 2*size)) {
+		if o != w && (o.job == j || o.job.class < j.class || (o.job.class == j.class && !passes(o.job))) {
 			capacity--
 		}
 	}
