@@ -37,9 +37,14 @@ type pendingSet struct {
 type dictionaryCounts struct {
 	text   Text
 	places offsets // in counts
-	counts []Counts
+	counts []pairCounts
 	// recent has the last pair in each position. Series mostly come target by target.
 	recent [usualLabels]struct{ at, place int }
+}
+
+type pairCounts struct {
+	at int
+	Counts
 }
 
 func (d *dictionaryCounts) add(at, position int, counts *Counts) {
@@ -48,7 +53,7 @@ func (d *dictionaryCounts) add(at, position int, counts *Counts) {
 		place, known := d.places.cell(at)
 		if !known {
 			*place = len(d.counts)
-			d.counts = append(d.counts, Counts{})
+			d.counts = append(d.counts, pairCounts{at: at})
 		}
 		recent.at, recent.place = at+1, *place
 	}
@@ -175,9 +180,8 @@ func (c *Census) Absorb(o *Census, pause func()) {
 	o.flush()
 	for _, from := range o.dictionaries {
 		to := c.countsOf(from.text)
-		to.places.reserve(len(to.counts) + len(from.counts)) // Both are in the order of one hash, so a smaller table would fill from one end.
-		for at, place := range from.places.all {
-			to.add(at, 0, &from.counts[place])
+		for i := range from.counts {
+			to.add(from.counts[i].at, 0, &from.counts[i].Counts)
 			pause()
 		}
 	}
@@ -187,9 +191,9 @@ func (c *Census) Absorb(o *Census, pause func()) {
 func (c *Census) Drain(visit func(name, value string, counts Counts)) {
 	c.flush()
 	for _, d := range c.dictionaries {
-		for at, place := range d.places.all {
-			name, value, _ := split(d.text.pairs.from(at))
-			visit(borrow(name), borrow(value), d.counts[place])
+		for _, p := range d.counts {
+			name, value, _ := split(d.text.pairs.from(p.at))
+			visit(borrow(name), borrow(value), p.Counts)
 		}
 	}
 	c.dictionaries, c.current, c.text = nil, nil, Text{}
