@@ -117,7 +117,7 @@ const (
 func (c *Counter) Add(lset labels.Labels, oldest, newest int64, ended bool) {
 	var one [kinds]int64
 	one[c.AddUnlabelled(oldest, newest, ended)] = 1
-	lset.Range(func(l labels.Label) { c.AddPair(l, one) })
+	lset.Range(func(l labels.Label) { c.AddPair(l, one, false) })
 }
 
 // AddUnlabelled is Add for a caller that counts the pairs by itself, and gives the sums to AddPair.
@@ -137,18 +137,19 @@ func (c *Counter) AddUnlabelled(oldest, newest int64, ended bool) Kind {
 	return Steady
 }
 
-// AddPair counts the live series of each Kind that have a pair.
-func (c *Counter) AddPair(l labels.Label, series [kinds]int64) {
-	c.add(l, Count{Series: series[Steady] + series[New] + series[Ended], New: series[New], Ended: series[Ended]})
+// AddPair counts the live series of each Kind that have a pair. final promises that the pair will not be counted again before
+// the next Shrink, and that its strings never change. It is then neither indexed nor copied.
+func (c *Counter) AddPair(l labels.Label, series [kinds]int64, final bool) {
+	n := Count{Series: series[Steady] + series[New] + series[Ended], New: series[New], Ended: series[Ended]}
+	if _, known := c.places[l]; final && !known {
+		c.pairs = append(c.pairs, pair{l, n})
+		return
+	}
+	c.add(l, n)
 }
 
 // Grow makes room for so many more pairs.
-func (c *Counter) Grow(pairs int) {
-	c.pairs = slices.Grow(c.pairs, pairs)
-	if len(c.places) == 0 {
-		c.places = make(map[labels.Label]int, pairs)
-	}
-}
+func (c *Counter) Grow(pairs int) { c.pairs = slices.Grow(c.pairs, pairs) }
 
 // AddRetired counts a series that is no longer live, but has a sample within the Window.
 func (c *Counter) AddRetired(lset labels.Labels, oldest int64) {

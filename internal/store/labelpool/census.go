@@ -187,13 +187,14 @@ func (c *Census) Absorb(o *Census, pause func()) {
 	}
 }
 
-// Drain visits the pairs and forgets them. A pair that is in two dictionaries comes twice. A string that is kept keeps its Dictionary.
-func (c *Census) Drain(visit func(name, value string, counts Counts)) {
+// Drain visits the pairs and forgets them. A pair that is in two dictionaries comes twice, and only its last visit can be final.
+// A string that is kept keeps its Dictionary.
+func (c *Census) Drain(visit func(name, value string, counts Counts, final bool)) {
 	c.flush()
-	for _, d := range c.dictionaries {
+	for i, d := range c.dictionaries {
 		for _, p := range d.counts {
 			name, value, _ := split(d.text.pairs.from(p.at))
-			visit(borrow(name), borrow(value), p.Counts)
+			visit(borrow(name), borrow(value), p.Counts, i == len(c.dictionaries)-1)
 		}
 	}
 	c.dictionaries, c.current, c.text = nil, nil, Text{}

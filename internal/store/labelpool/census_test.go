@@ -51,9 +51,12 @@ func TestACensusCountsWhatTheLabelsSay(t *testing.T) {
 		}
 	}
 	censuses[0].Absorb(&censuses[1], func() {})
+	ended := map[labels.Label]bool{}
 	got := map[labels.Label]Counts{}
-	censuses[0].Drain(func(name, value string, counts Counts) {
+	censuses[0].Drain(func(name, value string, counts Counts, final bool) {
 		l := labels.Label{Name: name, Value: value}
+		require.False(t, ended[l])
+		ended[l] = final
 		sum := got[l]
 		sum.add(&counts)
 		got[l] = sum

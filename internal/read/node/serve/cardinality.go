@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,26 +52,30 @@ func (q *query) countSeries(req *shardapi.LookupRequest, route *routing) ([]byte
 	return all.counter.Encode(), attests, nil
 }
 
-// nowAndThen returns a function that calls f once in 256 calls.
+// nowAndThen returns a function that calls f once in 128 calls.
 func nowAndThen(f func()) func() {
-	var calls uint8
+	var calls uint
 	return func() {
 		calls++
-		if calls == 0 {
+		if calls%128 == 0 {
 			f()
 		}
 	}
 }
 
 func (c *seriesCount) addShard(ctx context.Context, q *query, src *source, boundary []*labels.Matcher) error {
+	pause := nowAndThen(func() { _ = ctx.Err() })
+	c.counter.PauseBy(pause)
 	err := src.EachLiveRun(c.scope, src.admission.Hidden, func(run *store.LiveRun) error {
-		c.addRun(run)
-		return ctx.Err()
+		c.addRun(run, pause)
+		if c.bytes() < 3*c.counter.Bytes()/2 { // Shrinking would free little.
+			return ctx.Err()
+		}
+		return cmp.Or(c.charge(q, pause), ctx.Err())
 	})
 	if err != nil {
 		return err
 	}
-	pause := nowAndThen(func() { _ = ctx.Err() })
 	err = src.EachRetired(boundary, c.now.Add(-cardinality.Window).UnixMilli(), func(v store.Vitals) {
 		pause()
 		if !src.hidesAny() || !src.hides(v.Labels.Get(model.MetricNameLabel)) {
@@ -80,8 +85,12 @@ func (c *seriesCount) addShard(ctx context.Context, q *query, src *source, bound
 	if err != nil {
 		return err
 	}
-	if q.held.used.Load()+c.bytes()-c.charged > q.memory.limit*3/8 { // Near the series limit, which is when it is needed.
-		c.counter.PauseBy(pause)
+	return c.charge(q, pause)
+}
+
+// charge shrinks the count if memory is short, as it is near the series limit, which is when the count is needed.
+func (c *seriesCount) charge(q *query, pause func()) error {
+	if q.held.used.Load()+c.bytes()-c.charged > q.memory.queryLimit()*3/4 {
 		c.drain(pause)
 		c.counter.Shrink()
 	}
@@ -90,12 +99,13 @@ func (c *seriesCount) addShard(ctx context.Context, q *query, src *source, bound
 	return q.held.grow(more)
 }
 
-func (c *seriesCount) addRun(run *store.LiveRun) {
+func (c *seriesCount) addRun(run *store.LiveRun, pause func()) {
 	c.census.Read(run.Text)
 	for i := range run.Vitals {
 		v := &run.Vitals[i]
 		kind := c.counter.AddUnlabelled(v.Oldest, v.Newest, v.Ended(c.now) && !v.Behind(c.now))
 		c.census.Add(run.Refs[i], int(kind))
+		pause()
 	}
 }
 
@@ -106,11 +116,11 @@ func (c *seriesCount) bytes() int64 {
 
 func (c *seriesCount) drain(pause func()) {
 	c.counter.Grow(c.census.Pairs())
-	c.census.Drain(func(name, value string, counts labelpool.Counts) {
+	c.census.Drain(func(name, value string, counts labelpool.Counts, final bool) {
 		if name == model.MetricNameLabel {
 			value = c.scope.ShowMetric(value)
 		}
-		c.counter.AddPair(labels.Label{Name: name, Value: value}, counts)
+		c.counter.AddPair(labels.Label{Name: name, Value: value}, counts, final)
 		pause()
 	})
 }
