@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Listing gathers label names, or the values of one label, from shard after shard. Shards repeat each other, and what
@@ -28,6 +29,10 @@ type Listing struct {
 	// allLive adds the live series that have no sample in the range.
 	allLive bool
 	between func() error // or nil
+
+	// These are listTenant's, for the shard that is being listed.
+	resume     map[tenant.ID]int
+	unfinished bool
 }
 
 // listedCatalog says that a Listing has all that a selector can find in the catalogs with some digest.
@@ -72,7 +77,16 @@ func (l *Listing) All() iter.Seq[string] { return maps.Keys(l.found) }
 func (l *Listing) Size() (texts, bytes int) { return len(l.found) + len(l.shapes), l.bytes }
 
 // Absorb adds what another Listing of the same kind has found.
-func (l *Listing) Absorb(o *Listing) { maps.Copy(l.found, o.found) }
+func (l *Listing) Absorb(o *Listing) {
+	added := 0
+	for text := range o.found {
+		l.found[text] = true
+		added++
+		if added%listStep == 0 {
+			_ = l.pause() // The caller finds out for itself that it must end.
+		}
+	}
+}
 
 // Sorted returns what l has found.
 func (l *Listing) Sorted() []string { return slices.Sorted(maps.Keys(l.found)) }
@@ -138,6 +152,7 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 		return sh.listEach(l, ms, mint, maxt, slivers)
 	}
 	l.trials = index.Trials{Work: l.trials.Work, Reading: sh.readingIndexes}
+	l.resume = map[tenant.ID]int{}
 	for attempt := 0; attempt-l.trials.Built() < maxAttempts; attempt++ {
 		err := l.pause()
 		for err == nil && !l.trials.Run(func() bool { return true }) {
@@ -147,10 +162,7 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 			return err
 		}
 		l.trials.Begin(false)
-		files, mint, err := sh.selectMemory(mint, maxt, func(mint int64) {
-			sh.listLive(l, ms, mint, maxt)
-			sh.listLimbo(l, ms, mint, maxt)
-		})
+		files, mint, err := sh.listMemory(l, ms, mint, maxt)
 		if l.trials.Pending() {
 			continue
 		}
@@ -160,6 +172,25 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 		return sh.wrap(err)
 	}
 	return sh.listEach(l, ms, mint, maxt, nil)
+}
+
+// listMemory is selectMemory for a Listing. It pauses between the steps of listTenant.
+func (sh *Shard) listMemory(l *Listing, ms []*labels.Matcher, mint, maxt int64) ([]*shardfile.File, int64, error) {
+	for {
+		l.unfinished = false
+		files, from, err := sh.selectMemory(mint, maxt, func(mint int64) {
+			sh.listLive(l, ms, mint, maxt)
+			if !l.unfinished {
+				sh.listLimbo(l, ms, mint, maxt)
+			}
+		})
+		if !l.unfinished || l.trials.Pending() {
+			return files, from, err
+		}
+		if err := l.pause(); err != nil {
+			return nil, from, err
+		}
+	}
 }
 
 // listLimbo needs mu.

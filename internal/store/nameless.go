@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -30,6 +31,8 @@ const (
 	fewMetrics = 32
 	// stripsStep series take a few milliseconds to index.
 	stripsStep = 16 << 10
+	// listStep series take about a turn to read a label of.
+	listStep = 512
 )
 
 // nameless has those indexes by tenant. Readers share the shard's lock, and the first after a write brings them up to date.
@@ -329,7 +332,9 @@ func (sh *Shard) wideIndex(id tenant.ID) *metric {
 	return x.all
 }
 
-// listTenant adds to l what a tenant's live series have, as far as they are wanted. The caller holds mu.
+// listTenant adds to l what a tenant's live series have, as far as they are wanted. The caller holds mu. Reading 100,000 pods' names
+// would hold that for a second, so it finds a step's worth and sets l.unfinished. After the last step it passes over the whole index
+// for what has shifted meanwhile, which is quick since it reads no value that it has seen.
 func (sh *Shard) listTenant(l *Listing, id tenant.ID, wanted func(slot uint32) bool) {
 	strips := func() *index.Strips {
 		sh.nameless.build.Lock()
@@ -339,9 +344,17 @@ func (sh *Shard) listTenant(l *Listing, id tenant.ID, wanted func(slot uint32) b
 	if strips == nil {
 		return
 	}
-	strips.Distinct(&l.seen, sh.indexSource(), l.add, func(strip head.StripID, i int) (labelpool.Ref, bool) {
+	labelsOf := func(strip head.StripID, i int) (labelpool.Ref, bool) {
 		l.trials.Work++
 		slot := sh.arena.Slot(strip.Number, i)
 		return sh.live.labelsAt(slot), wanted(slot)
-	})
+	}
+	from := l.resume[id]
+	if next := strips.Distinct(from, listStep, &l.seen, sh.indexSource(), l.add, labelsOf); next > 0 {
+		l.resume[id] = next
+		l.unfinished = true
+	} else if from > 0 {
+		l.resume[id] = math.MaxInt
+		strips.Distinct(0, math.MaxInt, &l.seen, sh.indexSource(), l.add, labelsOf)
+	}
 }

@@ -186,10 +186,14 @@ func (x *Strips) Find(values []string, limit int) (strips []head.StripID, ok boo
 
 // Distinct gives add each value that is not in seen, and puts it there. A value lasts only for the call. labelsOf returns the labels of
 // a live series, or false if it does not count.
-func (x *Strips) Distinct(seen *Seen, src Source, add func(text string), labelsOf func(strip head.StripID, i int) (labelpool.Ref, bool)) {
+//
+// It begins with the value at the position from, and stops once it has looked at about so many series. It returns the position to go
+// on from, or 0 at the end. Positions shift as the index changes, so only a call that goes from 0 to the end misses nothing.
+func (x *Strips) Distinct(from, series int, seen *Seen, src Source, add func(text string), labelsOf func(strip head.StripID, i int) (labelpool.Ref, bool)) (next int) {
 	var scratch []byte
 	findIn := func(strip head.StripID, hash uint64) (found bool) {
 		for i := range src.Live(strip).All() {
+			series--
 			r, counts := labelsOf(strip, i)
 			if !counts {
 				continue
@@ -207,8 +211,15 @@ func (x *Strips) Distinct(seen *Seen, src Source, add func(text string), labelsO
 		return false
 	}
 	seen.reserve(len(x.hashes) + len(x.recent))
-	for i, hash := range x.hashes {
-		if !seen.has(hash) {
+	for i := from; i < len(x.hashes)+len(x.recent); i++ {
+		if series < 0 {
+			return i
+		}
+		if i >= len(x.hashes) {
+			if p := x.recent[i-len(x.hashes)]; !seen.has(p.hash) {
+				findIn(p.strip, p.hash)
+			}
+		} else if hash := x.hashes[i]; !seen.has(hash) {
 			for _, strip := range x.stripsOf(i) {
 				if findIn(strip, hash) {
 					break
@@ -216,11 +227,7 @@ func (x *Strips) Distinct(seen *Seen, src Source, add func(text string), labelsO
 			}
 		}
 	}
-	for _, p := range x.recent {
-		if !seen.has(p.hash) {
-			findIn(p.strip, p.hash)
-		}
-	}
+	return 0
 }
 
 // Seen is the values that a look-up has found in earlier shards. The zero value is empty.

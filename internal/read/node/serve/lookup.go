@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -109,10 +110,13 @@ func (q *query) listLabels(req *shardapi.LookupRequest, route *routing) (all []s
 	if len(listings) == 0 {
 		return nil, attests, err
 	}
+	listings[0].Pausing(func() error { return q.worker.Pause(q.ctx) })
 	for _, l := range listings[1:] {
 		listings[0].Absorb(l)
 	}
-	all = listings[0].Sorted()
+	all = slices.Collect(listings[0].All())
+	q.worker.End() // Sorting takes turns of its own.
+	fan.Sort(all, strings.Compare)
 	if req.Limit > 0 {
 		all = all[:min(len(all), req.Limit)]
 	}
