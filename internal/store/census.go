@@ -82,7 +82,9 @@ func (sh *Shard) EachLiveRun(scope tenant.Scope, hidden []string, visit func(*Li
 		}
 	})
 	// Another tenant's series may take a slot between two runs.
-	wants := func(metric string) bool { return scope.Has(tenant.OfMetric(metric)) && !slices.Contains(hidden, metric) }
+	wants := func(metric string) bool {
+		return scope.Has(tenant.OfMetric(metric)) && !slices.Contains(hidden, metric)
+	}
 	var run LiveRun
 	all := make([]uint32, 0, liveRunLen)
 	for from, more := 0, true; more; from += liveRunLen {

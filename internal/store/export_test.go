@@ -25,6 +25,6 @@ func (sel *Selection) Sieves() bool { return sel.sieve != nil }
 
 // Renewals counts the pools of labels that the shard has replaced.
 func (sh *Shard) Renewals() (n int) {
-	sh.reading(func() { n = int(sh.live.pool.Renewals) })
+	sh.reading(func() { n = sh.live.pool.Renewals })
 	return n
 }
