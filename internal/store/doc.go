@@ -18,6 +18,7 @@
 //	block      one series' samples, packed
 //	segment    the immutable files
 //	shardfile  a shard's list of them
+//	paged      the arrays of series and strips
 //	labelpool  the labels of live series
 //	index      matchers over live series
 //	change     what was written since a position

@@ -1,11 +1,9 @@
 // Package host runs the replication protocol on a node: it gives package replica a clock, sockets, the write-ahead log
 // and the store, and it checkpoints, sweeps and copies shards.
 //
-// A write that it answers as Committed is on the disk of every in-sync replica, and visible there to
-// BeginRead. A read between a
-// BeginRead and an EndRead that both succeed has seen every write that was answered so before it began, if clocks keep
-// time, and whatever they do if it was Confirmed in between. The Host is the store's
-// only writer, and the only one to open, drop or import its shards.
+// A write that it answers as Committed is on the disk of every in-sync replica. A read between a BeginRead and an EndRead that
+// both succeed has seen every write that was answered so before it began, if clocks keep time, and whatever they do if it was
+// Confirmed in between. The Host is the store's only writer, and the only one to open, drop or import its shards.
 //
 // Nothing that blocks is done under Host.mu, so heartbeats and leases go on while the disk or the store is busy.
 package host

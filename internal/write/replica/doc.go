@@ -4,13 +4,13 @@
 //
 // A Node is not safe for concurrent use. The caller feeds it maps (SetMap), frames (Receive, and Arriving for a slow one), writes (Submit),
 // reads (Ask) and a Tick every TickEvery, and calls Flush after each. It takes one Work at a time to the disk and returns it with Finish, and
-// takes Proposals to the controller. The Node speaks back through Env. Frames may be lost, repeated, delayed or reordered.
+// its slower tasks with FinishLate. It takes Proposals to the controller. The Node speaks back through Env. Frames may be lost, repeated, delayed or reordered.
 //
 // # What it guarantees
 //
 // A write that resolves as Committed is durable on every member of the shard's view. The primary has applied it, and the
-// others do so before their next read (Task.MayDefer). A read made under
-// a Permit that is afterwards Confirmed since its beginning has seen every write that was committed before that. Both hold
+// others do so before their next read (Task.MayDefer). A read made under a Permit that is afterwards Confirmed since its
+// beginning has seen every write that was committed before that. Both hold
 // under any crashes, pauses, partitions and clocks, while at most one member of a view has lost data. A Permit that is
 // only Valid does as well if clock rates differ by under 5%.
 //
