@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -98,13 +99,21 @@ func (sh *Shard) Mark() Mark {
 // The metric "" stands for all.
 func (sh *Shard) Events(dst []Event, metric string, since Mark) ([]Event, Mark) {
 	had := len(dst)
-	var now Mark
+	var (
+		now  Mark
+		refs []labelpool.Ref
+		text labelpool.Text
+	)
 	sh.reading(func() {
 		now = sh.mark()
 		if since.births < now.births {
-			dst = sh.appendLiveBirths(dst, metric, since.births)
+			dst, refs = sh.appendLiveBirths(dst, metric, since.births)
+			text = sh.live.pool.Text
 		}
 	})
+	for i, ref := range refs { // In a rollout they are many, and writes would wait for this.
+		dst[had+i].Series.lset = text.Labels(ref)
+	}
 	hash := segment.MetricHash(metric)
 	for e := since.next; e != nil && e != now.next; e = e.next {
 		if metric != "" && !e.isOf(metric, hash) {
@@ -124,24 +133,29 @@ func (sh *Shard) Events(dst []Event, metric string, since Mark) ([]Event, Mark) 
 	return dst, now
 }
 
-// appendLiveBirths appends the beginnings of the live series that came after so many births. The caller holds mu.
-func (sh *Shard) appendLiveBirths(dst []Event, name string, births uint64) []Event {
+// appendLiveBirths appends the beginnings of the live series that came after so many births. They have no labels yet,
+// and refs has those. The caller holds mu.
+func (sh *Shard) appendLiveBirths(dst []Event, name string, births uint64) (_ []Event, refs []labelpool.Ref) {
 	l := &sh.live
 	metrics := l.metrics
 	if name != "" {
 		i, ok := l.byName[name]
 		if !ok {
-			return dst
+			return dst, nil
 		}
 		metrics = metrics[i : i+1]
 	}
 	for _, m := range metrics {
-		for _, slot := range l.bornAfter(m, births) {
+		born := l.bornAfter(m, births)
+		dst = slices.Grow(dst, len(born))
+		refs = slices.Grow(refs, len(born))
+		for _, slot := range born {
 			s := l.heldAt(slot)
-			dst = append(dst, s.beginning(l.handle(slot), sh.laneOf(s.series), l.birthAt(slot)))
+			dst = append(dst, s.beginning(Series{ID: l.id(slot)}, sh.laneOf(s.series), l.birthAt(slot)))
+			refs = append(refs, l.labelsAt(slot))
 		}
 	}
-	return dst
+	return dst, refs
 }
 
 // bornAfter returns the slots of a metric's series that came after so many births.
