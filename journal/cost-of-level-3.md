@@ -99,3 +99,4 @@ The method and the kind of machine are those above, with the new seed 5521 and t
 - The first run of 0.5.0 had about twice the panel p99 of its others, and the host withheld the most from it. Do not read a gain from that run.
 - The history again loaded sooner, which left a younger cluster with fewer samples. That may account for the smaller memory.
 - Changes after that commit are not timed.
+- [Shorter runs of a later build](gateway-path.md#full-load-is-still-dearer-than-on-050) still take more cores than 0.5.0.

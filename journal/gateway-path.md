@@ -98,6 +98,30 @@ A light load still pays for the tick. At `--scale 0.15` the nodes took 1.2 cores
 From 16 nodes on, a test counts a tick of 250 ms. It has one frame for each gateway and primary, and one entry for each gateway and shard, which a primary merges. So 16 gateways and 90 nodes make 5,800 frames and 65,000 entries a second,
 where the estate has 900 and 100,000. Only the search for a frame's lessons grows with all three: at most 370,000 steps a second on a gateway, by arithmetic.
 
+## Full load is still dearer than on 0.5.0
+
+These ran in turn on an otherwise idle machine of 32 cores. The later build is "route: count the remembered sources in the budget, and bound them by the writes' memory", with that day's changes to the nodes and the queries.
+They are shorter than [the earlier runs](cost-of-level-3.md#method), so compare only within a row. No checked answer differed.
+
+```sh
+tidemark-bench compare --scale 1 --seed 6143 --history 30s --warmup 45s --duration 20s --checks 30 --tidemark PROGRAM --dir runs
+```
+
+| every run, in order | 0.5.0 | later |
+|---|---|---|
+| **cores** | 7.86 / 6.60 / 6.47 | **7.87 / 8.03 / 7.05** |
+| of those, the gateway's | 1.95 / 1.63 / 1.63 | 2.02 / 2.00 / 1.84 |
+| of those, the nodes' | 5.90 / 4.95 / 4.82 | 5.82 / 6.01 / 5.19 |
+| write p99, ms | 77.9 / 69.2 / 70.6 | 79.5 / 77.2 / 76.4 |
+| panel p50; p99, ms | 6.5 / 5.6 / 5.5; 36.2 / 24.6 / 33.5 | 5.1 / 4.9 / 4.6; 20.5 / 25.6 / 25.1 |
+| peak resident GB | 22.0 / 18.8 / 18.6 | 16.7 / 16.6 / 16.6 |
+
+**The must is missed,** by 9% between the best runs and 19% between the medians. With hardly any queries, and before ticks were kept whole, 0.5.0's one undisturbed run took 3.39 cores, and two of the later build 4.11 and 4.19.
+The gateway had 0.2 of that difference, and the nodes 0.5. So most of it is writes.
+
+Keys are what stands in the way. At full load 0.5.0's table holds every series, so a gateway hashes a series' bytes once and a primary logs the entry as it comes. Now a gateway walks the labels and places each metric,
+and a primary reads, resolves and packs each sample again, which we put at 0.3 cores from the estate's profile. The rest of the nodes' part was not traced. Giving small clusters the table again would end that, at the price of two write paths for good.
+
 ## Not done: OTLP and loads without the table
 
 OTLP asks whether a series is new to its gateway, in order to end renamed ones before the write is acknowledged. With keys that is known only after a round. Its keys are also hashes of attributes,
