@@ -49,6 +49,18 @@ whenever other threads want the core, and those include the node's own merges. I
 The new frames changed the simulation's draws, and `TestCopiesThatOutlastTheLogConverge` then missed its 150 s by two. The cause was real: a node paused for a second after each copy, even a good one, which made the next longer.
 Without the pause its 20 seeds take 108 to 130 s, from 120 to 152.
 
+## On real processes
+
+Three nodes had one core and 4.5 million of the estate's series each, which is about the series per core of six large nodes. The gateways and the load shared a fourth. One node was killed for a minute.
+These are single runs, on a machine whose load was 40 to 50. The later build also has the other work of that hour, such as applying each shard by itself, so the gains are not this page's alone. No query failed, and neither build dropped the node again.
+
+| | panel p99, ms: before, while down, after | rule p99 | slowest write, s: at the kill, after the start | whole after, s |
+|---|---|---|---|---|
+| before | 318, 595, 685 | 136, 290, 288 | 3.8, 0.9 | 39 |
+| now | 250, 222, 423 | 130, 110, 203 | 3.2, 0.7 | 33 |
+
+With one core, neither the fetches of many shards nor the counting on all cores can show, and they were not measured by themselves. The 3.2 s are the lease.
+
 ## A long absence
 
 Six nodes in three zones of one core each lost a zone for 150 s, with `--rebuild-after 30s` and a checkpoint every 20 s, so that the log was gone. Those checkpoints and a loaded machine took the cores to 95% before the fault,
@@ -62,6 +74,8 @@ Then all had to be copied back from full cores: about 2,000 queries were refused
 |---|---|
 | Rebuild only while queries are not slowed | Not built. The cost stays after each move has ended, so the waits would become the usual, step by step. |
 | **Wait 20 times as long for a whole zone of three** | Kept. A third copy in a zone that has one is no defence against the loss of a zone. The price is that a further node's loss in that hour needs a rescue. |
+
+With that, on another run of the same load and 135 s away, no query failed, and the zone was whole 34 s after its start. The panels' p99 was 227 ms before, 333 while it was down and 197 after. A real half hour, with gigabytes to copy, has not been run.
 
 ## Keys
 
@@ -99,3 +113,20 @@ syncs, views, maps and warm-up. [A fixed bound](hot-teams.md) of 12 for each nod
 | **The gateways' waits for rules and established queries** | Kept. They already pace a sender's backlog. The leader raises and cuts the number of moves as TCP does its window. |
 
 An overload that lasts becomes the usual within minutes, so the moves to new nodes that would cure it do get under way.
+
+**Its gain is not shown.** Nine nodes became 18 on the same three cores, and then nine again. No query failed, and the panels' p99 was 283 ms before, 609 and 724. But other work doubled the cores' load just before the doubling:
+in the 30 s before that, the p99 was under 100. Neither change had quite ended after 140 s. With twice the load the cores were 80% busy from the start, and the halving failed thousands of queries, with the moves at their fewest.
+
+## A restart of everything
+
+This is still not solved. 24 nodes and three gateways shared three cores, at 12,000 queries a minute. These are single runs, and my own tests disturbed both.
+
+| | slowest replay, s | first panel, s | queries that failed after it | panel p99 over 1 s until |
+|---|---|---|---|---|
+| before | 74 | 25 | 2,513 | the end, at 170 s |
+| with `catch_up` and paced moves | 22 | 26 | 2,546 | the end |
+
+- The cluster was too young to have saved most of its summaries, and the queries that had waited for the replay all ran at once, on raw samples. Most failures are in the next 25 s.
+- The senders' backlog drained at only about half the live rate, so it lasted the whole run. Meanwhile established reads and upkeep took ten times their usual time in turns. No one function stood out in a profile.
+- Later failures were mostly at one gateway at a time, whose median was seconds while the others' was a tenth of one. It shares its core evenly with eight nodes, and needs more than a ninth.
+  It could leave the load balancer while another is calm. That was not built: probes lag by tens of seconds, so all gateways could be out at once.
