@@ -67,6 +67,6 @@ At full size with no queries, a primary then took 340 ns a sample and a backup 2
 |---|---|---|
 | a write's p99 of 100 ms | 240 to 700 on nine machines | A request needs a sync on every node. Other guests took up to 29% of a machine, and single syncs took 2 s with little written. In a trace, a node's own steps were about 8 ms of a round of 29. In a rollout at the peak, workers also wait for cores, and [some readers](short-holds.md#what-is-left) hold a lock |
 | six cores for ingest | 6.5 on six nodes, before the gateways' 3 | Applying is 41% of the nodes' share, checkpoints 13%, keys 9% and the collector 6%. A primary cannot let samples rest |
-| a new series in 3 µs a copy | 2.4 to 2.6 in the store, with its first sample | No step has over a quarter. SHA-256, which the format fixes, has a seventh |
+| a new series in 3 µs a copy | 2.4 to 2.6 in the store, with its first sample | The largest step, sharing labels with a sibling, is about a quarter. SHA-256, which the format fixes, has a seventh |
 
 Nodes now log what a write of over 150 ms has waited for, since the gateways' figures cannot tell.

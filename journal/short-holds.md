@@ -40,4 +40,6 @@ A page's directory is one more load, and applying at full load measured 8% more.
 - Passes of a few nanoseconds a series: taking slots out of a metric's list, purging and merging the indexes for selectors with no name, renumbering metrics, and giving series their renewed offsets. Together they reach 35 ms at four million.
 - The bytes of a shard's label sets still grow by copying. That is 8 MB here, but about 100 for four million series that have no siblings.
 - At level 2 a sweep is one entry.
-- At full size, in the first minute of queries after a cold start, entries waited 120 to 440 ms for readers a dozen times. **The holder was not found.** One suspect is the index that a selector with no name builds for a single read, over up to a thirty-second of the series' number in strips.
+- At full size, in the first minute of queries after a cold start, entries waited 120 to 440 ms for readers a dozen times. **No long holder was found,** and 5 million series on four cores did not show it.
+  In that run's rollout, nearly half of the writers' waits ended with a reader that only looks at the position, the floor or the moves. So the likely cause is that readers who queued behind one entry hold the lock while they wait
+  for a core, and the next entry waits for them. Reading those three with no lock should halve that, and was not tried. Another suspect is the index that a selector with no name builds for a single read, of up to one strip for 32 series.
