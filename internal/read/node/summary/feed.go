@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/contain"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -68,6 +69,22 @@ func newFeed(sh *shard, metric string, clock *atomic.Int64) *feed {
 func (f *feed) part(s *summary) (p *part, ok bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.partLocked(s)
+}
+
+// partToRead is part for a read, which lends its core while it waits. In a rollout the feed is often busy with new series. Every
+// turn of the node would then be held by a read of one hot shard, and the reads of all other shards would queue behind those.
+func (f *feed) partToRead(s *summary, cores *sched.Cores) (p *part, ok bool) {
+	if !f.mu.TryLock() {
+		endLoan := cores.Lend()
+		f.mu.Lock()
+		endLoan()
+	}
+	defer f.mu.Unlock()
+	return f.partLocked(s)
+}
+
+func (f *feed) partLocked(s *summary) (p *part, ok bool) {
 	if !f.followLocked() || s.seq > f.started.Load() {
 		return nil, false
 	}
