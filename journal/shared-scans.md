@@ -54,3 +54,22 @@ I had charged a taker 15%. It pays about 37%, since it still selects its series 
 Shared scans went when reads began to take [16 series at once](lanes.md). 5c8852dd is the last commit that has both. There, three equal scans of 49,000 buckets that took turns on one core needed 106, 104, 141, 152 and 152 ms
 with sharing, and 178, 159, 155, 217 and 209 without. So its best case still gained 1.1 to 1.7 times. But it hands over series by series, by handle. A scan that shares cannot add 16 at once, or select without handles,
 and those gain for every read.
+
+## Again, by whole results
+
+A panel of three quantiles sends three queries with one leaf. They need no series handed over: the later ones can wait for the first one's result. We had ruled that out above, since its selection is older.
+But a shard can tell whether any write since a position reaches a step, as it does for the result cache. A range ends at a past step, so mostly none does. A `sum` by more labels serves one by fewer too.
+
+Three nodes and three gateways on four busy cores, 240,000 buckets, 20 minutes, `exact=true`, with panels 2 ms apart. The median wait for the slowest panel in ms, in three alternating runs:
+
+| | before | after |
+|---|---|---|
+| one panel | 45, 44, 48 | 39, 44, 44 |
+| three quantiles | 114, 136, 124 | 48, 67, 84 |
+| by route, in all, and by job | 162, 191, 169 | 127, 128, 165 |
+| three that share nothing | 124, 169, 148 | 149, 118, 121 |
+
+Three quantiles should cost as much as one, and did in one run of three. The likely cause is that gateways choose replicas by the CPU that each last reported, and so can differ.
+
+**This does not bring full load's first loads from 680 to 350 ms.** Its dashboards draw their groupings at random, and by the first table equal leaves are at most a quarter of their work. Even each series once would leave over half.
+Full load has not been run with this change.
