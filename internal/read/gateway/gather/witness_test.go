@@ -41,7 +41,7 @@ type witnessCounts struct{ reads, byPeers, alone, lists int }
 func simulateWitnesses(t *testing.T, test func(*testing.T, *witnessFleet)) {
 	simulate(t, 8, func(t *testing.T, base *fleet) {
 		f := &witnessFleet{fleet: base, t: t, world: witnessWorld{writes: 1, epoch: 1, processes: 1}}
-		f.Map().Levels.Reached = level.Grown
+		f.Map().Reached = level.Grown
 		f.Gatherer = gather.New(gather.Config{Source: f, Pool: f})
 		f.all(behaviour{delay: roundTrip})
 		for range 2000 { // It learns how long replies take.
@@ -165,7 +165,7 @@ func TestAReadWithWitnessesTakesOneRoundTrip(t *testing.T) {
 func TestALevelWithNoWitnessesHasPeersConfirm(t *testing.T) {
 	simulateWitnesses(t, func(t *testing.T, f *witnessFleet) {
 		m := f.Map().Clone()
-		m.Levels.Reached = level.Mended
+		m.Reached = level.Mended
 		f.m.Store(m)
 		f.query()
 		count := f.counts()
