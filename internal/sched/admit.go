@@ -92,6 +92,7 @@ type Admission struct {
 	calmAt      atomic.Int64          // when there was last no backlog anywhere
 	open        [Queries]atomic.Int64 // queries
 	openWork    tenant.Shares         // their costs
+	openFresh   tenant.Shares         // the number of those that are fresh
 	claims      claims
 	onLastFiles atomic.Int64 // those of them that were admitted on LastFiles
 	floodUntil  [Queries]atomic.Int64
@@ -295,7 +296,8 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 		return ErrCrowded
 	}
 	open := a.open[Fresh].Load()
-	full := class == Fresh && (open >= a.maxOpen || (open >= max(a.maxOpen/stormShare, manyPanels) && a.OfStorm(q.History)))
+	fewer := max(a.maxOpen/stormShare, manyPanels)
+	full := class == Fresh && (open >= a.maxOpen || (open >= fewer && (a.OfStorm(q.History) || a.crowdsOthers(q.Tenant, fewer))))
 	if delay > hopeless || full {
 		until.Store(int64(now + settle))
 		a.firstOverloaded.CompareAndSwap(0, int64(now))

@@ -105,3 +105,8 @@ func (a *Admission) spares(owner tenant.Scope) bool {
 	}
 	return open < a.maxInMemory*3/2 && a.openWork.Of(owner).IsModest()
 }
+
+// crowdsOthers reports whether a tenant that shares the gateway has so many fresh queries open. Their stacks lengthen each garbage collection, for all tenants.
+func (a *Admission) crowdsOthers(owner tenant.Scope, queries int64) bool {
+	return a.lately(&a.claims.mixed) && a.openFresh.Of(owner).Own >= queries
+}

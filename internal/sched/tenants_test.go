@@ -114,3 +114,31 @@ func TestAQuietTenantsJobTakesAllTheCoresFromAFlood(t *testing.T) {
 		require.Zero(t, capacityOf("a"))
 	})
 }
+
+func TestBesideOthersATenantMayKeepFewerFreshQueriesOpen(t *testing.T) {
+	for other, want := range map[tenant.Scope]int{"a": openPerCore, "b": openPerCore / stormShare} {
+		bubble.Test(t, func(t *testing.T) {
+			a := NewAdmission(simulated(1), 10_000, time.Now)
+			admit := func(owner tenant.Scope, h *History) (Ticket, error) {
+				calm := func(Class, time.Duration) time.Duration { return 0 }
+				return a.Admit(t.Context(), Query{Tenant: owner, History: h, AllCalm: true, Delay: calm})
+			}
+			panel := new(History)
+			for range 2 { // It becomes established, so what follows is no cold start.
+				ticket, err := admit(other, panel)
+				require.NoError(t, err)
+				ticket.Done(time.Millisecond)
+				time.Sleep(2 * settle)
+			}
+			open := 0
+			for ; open <= openPerCore; open++ {
+				if _, err := admit("a", new(History)); err != nil {
+					break
+				}
+			}
+			require.Equal(t, want, open)
+			_, err := admit("c", new(History))
+			require.NoError(t, err)
+		})
+	}
+}

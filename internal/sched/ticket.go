@@ -102,6 +102,9 @@ func (t Ticket) Done(cost time.Duration) {
 func (t Ticket) count(sign int64) {
 	work := sign * int64(t.Cost)
 	t.a.openWork.Add(t.owner, work)
+	if t.Class == Fresh {
+		t.a.openFresh.Add(t.owner, sign)
+	}
 	if t.claimed {
 		t.a.claims.work.Add(t.owner, work)
 	}
