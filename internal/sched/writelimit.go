@@ -22,8 +22,8 @@ const (
 	probesPerStep = 8
 	// A probe that waits for leastTolerance has found the cores taken. Scheduled work gives way sooner.
 	leastTolerance = time.Millisecond
-	// If probes are still late after floorSteps at the least limit, the writes are not why.
-	floorSteps = 5
+	// If the limit has been cut floorCuts times near its least, and has not been well above that since, the writes are not why.
+	floorCuts = 5
 	// The limit rises by an eighth in a step, and by half once it has risen calmSteps times running.
 	calmSteps = 8
 )
@@ -50,7 +50,8 @@ type WriteLimit struct {
 	delays []time.Duration
 
 	tolerance time.Duration // for the median delay
-	atFloor   int           // steps
+	atFloor   int           // cuts
+	quick     int           // steps running in which no probe came near the tolerance
 	raised    int           // steps since the last cut
 }
 
@@ -157,11 +158,11 @@ func (l *WriteLimit) admitLocked(own *tenantWrites) {
 	}
 }
 
-// NeedsProbes reports whether the limit may be in some tenant's way. If it is not, it moves a step back towards the first.
+// NeedsProbes reports whether the limit may be in some tenant's way, or a past delay is still tolerated. If not, the limit moves a step back towards the first.
 func (l *WriteLimit) NeedsProbes() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.sharedLocked() && (l.held || 2*l.peak >= l.limit) {
+	if l.sharedLocked() && (l.held || 2*l.peak >= l.limit || l.tolerance > 4*leastTolerance) {
 		return true
 	}
 	l.raised = 0
@@ -180,16 +181,23 @@ func (l *WriteLimit) NoteProbe(delay time.Duration) {
 	slices.Sort(l.delays)
 	median := l.delays[probesPerStep/2]
 	if median <= l.tolerance {
-		l.raiseLocked(median)
+		l.raiseLocked(l.delays[probesPerStep-1])
 	} else {
 		l.cutLocked(median)
 	}
 }
 
-func (l *WriteLimit) raiseLocked(median time.Duration) {
-	l.atFloor = 0
-	if median < l.tolerance/4 {
-		l.tolerance = max(l.tolerance-l.tolerance/16, leastTolerance)
+func (l *WriteLimit) raiseLocked(worst time.Duration) {
+	if l.limit > 8*leastWriteLimit {
+		l.atFloor = 0
+	}
+	l.quick++
+	if worst >= l.tolerance/4 {
+		l.quick = 0
+	}
+	if l.quick == calmSteps {
+		l.tolerance = max(l.tolerance/2, leastTolerance)
+		l.quick = 0
 	}
 	l.raised++
 	switch {
@@ -203,11 +211,11 @@ func (l *WriteLimit) raiseLocked(median time.Duration) {
 }
 
 func (l *WriteLimit) cutLocked(median time.Duration) {
-	l.raised = 0
-	if l.limit == leastWriteLimit {
+	l.raised, l.quick = 0, 0
+	if l.limit < 4*leastWriteLimit {
 		l.atFloor++
 	}
-	if l.atFloor == floorSteps { // The machines' own jitter, or other processes on them, must not hold writes back for good.
+	if l.atFloor == floorCuts { // The machines' own jitter, or other processes on them, must not hold writes back for good.
 		l.tolerance = 2 * median
 		l.atFloor = 0
 	}

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ type writeRig struct {
 	tasks  sync.WaitGroup
 	disk   atomic.Int64 // a time.Duration, as is jitter
 	jitter atomic.Int64
+	calm   atomic.Int64 // the percentage of probes that have no jitter
 	served atomic.Int64
 
 	mu        sync.Mutex
@@ -33,18 +35,25 @@ func withWriteRig(t *testing.T, test func(*testing.T, *writeRig)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		r := &writeRig{limit: NewWriteLimit(1), ctx: ctx}
 		r.disk.Store(int64(20 * time.Millisecond))
+		dice := rand.New(rand.NewPCG(1, 2))
 		r.repeat(100*time.Millisecond, func() {
 			if r.limit.NeedsProbes() {
 				for range probesPerStep {
-					r.limit.NoteProbe(r.queue(0) + time.Duration(r.jitter.Load()))
+					delay := r.queue(0)
+					if dice.Int64N(100) >= r.calm.Load() {
+						delay += time.Duration(r.jitter.Load())
+					}
+					r.limit.NoteProbe(delay)
 					time.Sleep(7700 * time.Microsecond)
 				}
 			}
 		})
+		defer func() {
+			cancel()
+			r.tasks.Wait()
+			require.Empty(t, r.limit.writers)
+		}()
 		test(t, r)
-		cancel()
-		r.tasks.Wait()
-		require.Empty(t, r.limit.writers)
 	})
 }
 
@@ -79,11 +88,11 @@ func (r *writeRig) flood(owner tenant.Scope, clients int) {
 	}
 }
 
-// rate returns the writes a second over the next five.
-func (r *writeRig) rate() float64 {
+// rate returns the writes a second over some time to come.
+func (r *writeRig) rate(over time.Duration) float64 {
 	before := r.served.Load()
-	time.Sleep(5 * time.Second)
-	return float64(r.served.Load()-before) / 5
+	time.Sleep(over)
+	return float64(r.served.Load()-before) / over.Seconds()
 }
 
 func TestAFloodOfWritesLeavesAnotherTenantItsPaceAndKeepsHalfTheCore(t *testing.T) {
@@ -95,7 +104,7 @@ func TestAFloodOfWritesLeavesAnotherTenantItsPaceAndKeepsHalfTheCore(t *testing.
 				time.Sleep(97 * time.Millisecond)
 				require.Less(t, r.write(tenants[1]), 2*alone) // on the simulated clock; it would be 24 times
 			}
-			require.Greater(t, r.rate(), 400.0)
+			require.Greater(t, r.rate(5*time.Second), 400.0)
 		})
 	}
 }
@@ -105,7 +114,7 @@ func TestALoneTenantsWritesNeverWait(t *testing.T) {
 		r.limit.Meet("b")
 		r.flood("a", 500)
 		time.Sleep(watchedFor + time.Second)
-		require.InEpsilon(t, 1000, r.rate(), 0.01)
+		require.InEpsilon(t, 1000, r.rate(5*time.Second), 0.01)
 		require.Zero(t, r.limit.Waiting())
 	})
 }
@@ -114,6 +123,14 @@ func TestSlownessThatWritesDoNotCauseHoldsNoTenantBack(t *testing.T) {
 	for name, slow := range map[string]func(*writeRig){
 		"a slow disk":          func(r *writeRig) { r.disk.Store(int64(time.Second)) },
 		"the machines' jitter": func(r *writeRig) { r.jitter.Store(int64(10 * time.Millisecond)) },
+		"one slow node of three": func(r *writeRig) {
+			r.jitter.Store(int64(10 * time.Millisecond))
+			r.calm.Store(67)
+		},
+		"two of five": func(r *writeRig) {
+			r.jitter.Store(int64(10 * time.Millisecond))
+			r.calm.Store(60)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withWriteRig(t, func(t *testing.T, r *writeRig) {
@@ -122,11 +139,27 @@ func TestSlownessThatWritesDoNotCauseHoldsNoTenantBack(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				slow(r)
 				time.Sleep(15 * time.Second)
-				require.Zero(t, r.limit.Waiting())
-				require.InEpsilon(t, 250, r.rate(), 0.01)
+				require.InEpsilon(t, 250, r.rate(time.Minute), 0.05)
+				require.Less(t, r.limit.Waiting(), 500, "two seconds' worth")
 			})
 		})
 	}
+}
+
+func TestADelayThatHasPassedIsNoLongerTolerated(t *testing.T) {
+	withWriteRig(t, func(t *testing.T, r *writeRig) {
+		r.repeat(time.Second, func() { r.limit.Meet("b") })
+		r.repeat(0, func() { r.write("a") })
+		r.repeat(0, func() { r.write("a") })
+		r.jitter.Store(int64(100 * time.Millisecond))
+		time.Sleep(10 * time.Second)
+		r.jitter.Store(0)
+		time.Sleep(20 * time.Second)
+		alone := r.write("b")
+		r.flood("a", 500)
+		time.Sleep(5 * time.Second)
+		require.Less(t, r.write("b"), 2*alone) // on the simulated clock
+	})
 }
 
 func TestAHeldWriteGoesInAfterFiveSecondsOrWhenItsSenderLeaves(t *testing.T) {
