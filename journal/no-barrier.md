@@ -52,6 +52,7 @@ applies a second's floats as one entry. `TestWhatTheEstatesTicksCost` gives thre
 | after a rest, as one entry | 129 / 110 / 113 |
 
 At full size with no queries, a primary then took 340 ns a sample and a backup 225, churn included. **Queries take that gain away from the copies that they read.**
+So did gateways' checks of readiness, which the benchmark never makes; they now count as no read.
 
 | tried | result, in single runs |
 |---|---|

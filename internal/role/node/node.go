@@ -96,7 +96,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	shards.SetWarmth(keeper.CoversCopies)
 	reads := serve.New(serve.Config{
 		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Map: agent.Map, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
-		Lags:   shards.Lags,
+		Lags: shards.Lags, BeginProbe: shards.BeginProbe,
 		Budget: p.Budget, QueryLimit: func() int64 { return queryLimit(cfg.Memory, shards.LastingMemory(), keeper.Bytes()) },
 		Logger: p.Logger, Registerer: p.Registry,
 	})

@@ -45,6 +45,9 @@ func TestAWriteDoesNotWaitForABackupsShardAndAReadThereSeesIt(t *testing.T) {
 	}
 	unlock := lockShard(t, r.host(backup), 0)
 	r.write()
+	readAt := r.host(backup).slots.find(0).deferred.readAt.Load()
+	r.eventually("a probe gets through", func() bool { return r.host(backup).MayRead(0) })
+	require.Equal(t, readAt, r.host(backup).slots.find(0).deferred.readAt.Load(), "a probe is no read")
 	require.True(t, r.host(backup).Lags(0))
 	go unlock()
 	r.eventually("the backup answers", func() bool { return r.read(backup, 0) })

@@ -259,28 +259,36 @@ func (h *Host) Close() error {
 // BeginRead returns a shard to read, and a ticket for EndRead. It fails if this replica may be missing a committed write.
 // On a backup it first applies the entries that are deferred.
 func (h *Host) BeginRead(id cluster.ShardID) (*store.Shard, uint64, bool) {
+	_, ticket, ok := h.BeginProbe(id)
+	if !ok {
+		return nil, 0, false
+	}
+	s := h.slots.find(id)
+	s.deferred.noteRead(h.now())
+	h.catchUp(s)
+	sh := s.held.Load()
+	return sh, ticket, sh != nil
+}
+
+// BeginProbe is BeginRead for a caller that uses no sample, so the shard may lack deferred entries. It never waits. Gateways probe
+// every shard every few seconds, which would otherwise keep all backups from letting their samples rest.
+func (h *Host) BeginProbe(id cluster.ShardID) (*store.Shard, uint64, bool) {
 	s := h.slots.find(id)
 	if s == nil {
 		return nil, 0, false
 	}
-	p, now := s.permit.Load(), h.now()
-	if p == nil || !p.Valid(now) {
+	p := s.permit.Load()
+	if p == nil || !p.Valid(h.now()) {
 		return nil, 0, false
 	}
-	s.deferred.noteRead(now)
-	h.catchUp(s)
 	sh := s.held.Load()
 	return sh, p.Ticket, sh != nil
 }
 
 // MayRead reports whether BeginRead would succeed. It never waits.
 func (h *Host) MayRead(id cluster.ShardID) bool {
-	s := h.slots.find(id)
-	if s == nil {
-		return false
-	}
-	p := s.permit.Load()
-	return p != nil && p.Valid(h.now()) && s.held.Load() != nil
+	_, _, ok := h.BeginProbe(id)
+	return ok
 }
 
 // EndRead reports whether what was read since BeginRead may be used.

@@ -72,6 +72,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	read, path := q.exactShared, &q.metrics.exact
 	q.metric = rd.Leaf.Metric()
 	q.byNews = rd.ByNews
+	q.isProbe = len(rd.Leaf.Matchers) == 0 && rd.Leaf.Reach == 1 && rd.Cover.End() == 0 // as from a gateway's /-/ready
 	q.witnessed = rd.Witnessed && q.permits != nil
 	q.held.urgent = rd.Summary != 0
 	if q.held.urgent {

@@ -77,6 +77,8 @@ type Config struct {
 	Summaries Summaries // nil if the node keeps none
 	// Lags, if set, reports whether Shards.BeginRead might wait.
 	Lags func(cluster.ShardID) bool
+	// BeginProbe, if set, stands in for Shards.BeginRead where a read asks only whether a shard answers.
+	BeginProbe func(cluster.ShardID) (sh *store.Shard, ticket uint64, ok bool)
 	// Started is since when this process has had the data folder to itself. The default is now.
 	Started time.Time
 	// Map, if set, gives the cluster's map, or nil.
@@ -217,6 +219,7 @@ type query struct {
 	owner   tenant.Scope
 	metric  string // of the leaf that is being read
 	byNews  bool   // likewise, as in shardapi.Read
+	isProbe bool   // likewise
 	plan    *plan.Plan
 	worker  *sched.Worker // of the goroutine that received it
 
@@ -267,7 +270,7 @@ func (q *query) attested(asks []shardapi.Ask, route *routing, read func([]source
 	var byPeers []cluster.ShardID
 	for i, ask := range asks {
 		attests[i].ID = ask.ID
-		sh, ticket, ok := q.cfg.Shards.BeginRead(ask.ID)
+		sh, ticket, ok := q.beginRead(ask.ID)
 		if !ok {
 			continue
 		}
@@ -304,6 +307,13 @@ func (q *query) attested(asks []shardapi.Ask, route *routing, read func([]source
 			}
 		}
 	}
+}
+
+func (q *query) beginRead(id cluster.ShardID) (*store.Shard, uint64, bool) {
+	if q.isProbe && q.cfg.BeginProbe != nil {
+		return q.cfg.BeginProbe(id)
+	}
+	return q.cfg.Shards.BeginRead(id)
 }
 
 // tellCost gives each shard an equal part of the work done since before.
