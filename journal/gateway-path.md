@@ -46,7 +46,9 @@ A new series was found out by a round, and sent in the next one with its whole g
 | one look-up for a request | 76 of about 1,110 | 31; 73 |
 | up to four, and a source is confirmed although another of its request is not | none | 30; 56 |
 
-At full size, 0.04% of requests took two rounds, where a tenth have a new series. The p99 there was still 700 ms, from stalls of the nodes' disks. **So the must of 100 ms is not shown.**
+At full size, 0.04% of requests took two rounds, where a tenth have a new series. The p99 there was still 700 ms, from stalls of the nodes' disks.
+A later run on six nodes, with five times the queries and two thirds of the senders, had about 116 ms in the gateway, from buckets that double. **So the must of 100 ms is missed.**
+In its rollout, with senders catching up, a tenth of requests took two rounds again. Probably they had more than four unconfirmed sources, both new and known. That was not traced.
 
 **Wrong guess.** We reckoned that a new source would seldom share a request with one that awaits confirming. But a pod's three exporters start together, and a request with a miss confirmed nothing, so the mixture lasted.
 The groups also changed which series got a quota's last room, which an end-to-end test caught. A tenant with a quota now sends all groups' labels if one is new.
