@@ -84,6 +84,15 @@ When a zone was killed, no read waited for a dead node: the gateways counted no 
 A recall now takes turns. The next backup begins it when its primary has been silent for a second, so it runs while the lease lapses. And a shard is handed back only to a node that says that it has its table.
 A false alarm costs one recall, and the table's memory for two minutes.
 
+**My first version had a new primary queue for its turns among the rules.** At full size a zone was then killed during an overload, with a backlog of rules on the survivors. The recall took about 30 s, in which they received a fifth of the usual bytes.
+So once writes wait for a recall, it no longer queues, and only gives way. That has not been run at full size.
+
+## At full size
+
+Six nodes of 55 million series lost a zone for a minute, at 600,000 queries a minute. The nodes opened their shards in 20 and 25 s, from 45 and 56, with other work's help. The zone was whole 65 s after its start, and no node was dropped again.
+But a rollout had overloaded the nodes before the fault, and 3% of queries were being refused. That became 8% while the zone was away, and 35 to 40% for two minutes after its return. Why the return was worse is not known.
+The returned nodes were given their shards to lead while some 40,000 jobs of warm-up waited, and the senders' backlog was draining then too.
+
 ## A node that stays slow
 
 Among 72 machines, one lost 30 to 45% of its cores to other guests. For nine minutes it rejoined a few shards and was dropped again, about every 30 s, and each rejoining counted as headway.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -43,4 +44,25 @@ func TestTheFetchesOfAWorkShareItsBytes(t *testing.T) {
 		require.NotEmpty(t, f.Entries, "shard %d", f.Shard)
 		require.Less(t, len(f.Entries), entries/2, "shard %d", f.Shard)
 	}
+}
+
+func TestARecallThatWritesWaitForDoesNotQueueForACore(t *testing.T) {
+	const series = 100_000
+	cores := sched.New(1)
+	r := newRig(t, 1, 1, func(cfg *Config) { cfg.Cores = cores })
+	r.control.edit(useKeys)
+	r.write()
+	var b batch.Builder
+	for i := range series {
+		b.Float(b.Define(labels.FromStrings("__name__", "m", "i", fmt.Sprint(i))), 1, 1)
+	}
+	r.commit(batch.Entry{Data: b.Append(nil)})
+
+	query := cores.Begin(sched.Rule)
+	require.NoError(t, query.Wait(t.Context()))
+	defer query.End()
+	recalled := make(chan int, 1)
+	go func() { recalled <- r.host(0).recallKeys(r.control.Map(), 0).Len() }()
+	r.eventually("the recall ends while a query has the only core", func() bool { return len(recalled) > 0 })
+	require.Equal(t, series+1, <-recalled)
 }

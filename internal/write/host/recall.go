@@ -12,11 +12,12 @@ import (
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/keys"
+	"harborline.example/tidemark/internal/yield"
 )
 
 // A new primary recalls its table of keys from its store, or all series would be sent with their labels at once. That takes 0.3 µs a
 // series, and the shard's writes cannot go on without it. So the protocol says when this node is next to lead, and hands it no shard
-// before the table is there. A recall takes turns on the cores, so queries do not wait for it.
+// before the table is there. A recall gives way between small steps, so queries do not wait for all of it.
 
 const (
 	// pruneKeysEvery is far less than a retired series' ref takes to be given again.
@@ -84,12 +85,17 @@ func (h *Host) freshKeys(m *cluster.Map, s *slot) *keyTable {
 
 // recallSlots teaches a table the series of one step.
 func (h *Host) recallSlots(id cluster.ShardID, sh *store.Shard, t *keyTable, first uint32) {
-	class := sched.CatchUp
-	if h.isPrimaryIn(h.cfg.Control.Map(), id) { // Writes wait for it, and rules for those.
-		class = sched.Rule
-	}
-	worker := h.cfg.Cores.Begin(class)
+	worker := h.cfg.Cores.Begin(sched.CatchUp)
 	defer worker.End()
+	var clock yield.Clock
+	pause := func() {
+		if h.isPrimaryIn(h.cfg.Control.Map(), id) { // Writes wait for it, so it must not queue behind a backlog of queries.
+			worker.End()
+			clock.Tick()
+		} else {
+			_ = worker.Pause(h.ctx) // It fails only once the host has closed.
+		}
+	}
 	hasher := keys.NewHasher(t.secret)
 	hash := func(name, value string) store.LabelSum {
 		key := hasher.Label(name, value)
@@ -101,7 +107,7 @@ func (h *Host) recallSlots(id cluster.ShardID, sh *store.Shard, t *keyTable, fir
 		if len(series) == recallBatch {
 			t.Learn(series)
 			series = series[:0]
-			_ = worker.Pause(h.ctx) // It fails only once the host has closed.
+			pause()
 		}
 	})
 	t.Learn(series)
