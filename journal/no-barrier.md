@@ -18,6 +18,9 @@ With a billion series, one goroutine on one node grew an array while 71 nodes wa
 Promise 6 needs only that a later read sees the sample, and every read passes `BeginRead`. So the protocol's argument is unchanged: a finished task is one that reads will see.
 The simulation defers every other task, catches a reader that does not catch up, and makes deferred entries fail after they were acknowledged.
 
+A read waits only for the entries that were deferred before it came. With a plain lock, each read of a hot shard applied those that had come while it waited, and at full size a mean of seven reads
+queued on a node. That change was not measured at size.
+
 | what the barrier had done in passing | what does it now |
 |---|---|
 | It slowed the writes to a backup's pace | Bounds on deferred bytes and their age |

@@ -35,19 +35,20 @@ const (
 // deferred is the entries that a slot's copy has yet to apply, although they may have been acknowledged.
 type deferred struct {
 	// weight is 0 only once all are applied, or the copy has been withdrawn.
-	weight   atomic.Int64
-	applying sync.Mutex      // held by the shard's writer; taken before mu
-	spare    []replica.Entry // under applying
-	readAt   atomic.Int64    // about when the copy was last read, as a time.Duration
-	failed   atomic.Uint32   // slot.copies after a failure that the protocol has not heard of, or 0
+	weight atomic.Int64
+	spare  []replica.Entry // belongs to whoever is applying
+	readAt atomic.Int64    // about when the copy was last read, as a time.Duration
+	failed atomic.Uint32   // slot.copies after a failure that the protocol has not heard of, or 0
 
-	mu      sync.Mutex
-	entries []replica.Entry  // that nobody has begun to apply
-	since   time.Duration    // when weight was last 0, or the entries that are being applied came
-	first   time.Duration    // when the first of entries came
-	isDue   bool             // a worker has been asked for entries
-	shard   *store.Shard     // that they are for
-	after   cluster.Position // that they follow
+	mu sync.Mutex
+	// applying is set while somebody applies entries, and is closed at the end of that. So the shard has one writer.
+	applying chan struct{}
+	entries  []replica.Entry  // that nobody has begun to apply
+	since    time.Duration    // when weight was last 0, or the entries that are being applied came
+	first    time.Duration    // when the first of entries came
+	isDue    bool             // a worker has been asked for entries
+	shard    *store.Shard     // that they are for
+	after    cluster.Position // that they follow
 }
 
 // takeFailure reports, once, that the slot's present copy was withdrawn because deferred entries did not apply.
@@ -145,15 +146,7 @@ func (h *Host) catchUp(s *slot) {
 	if d.weight.Load() == 0 {
 		return
 	}
-	d.applying.Lock()
-	defer d.applying.Unlock()
-	d.mu.Lock()
-	entries, sh, after := d.entries, d.shard, d.after
-	if len(entries) > 0 {
-		d.entries = d.spare
-		d.since = d.first
-	}
-	d.mu.Unlock()
+	entries, sh, after := d.take()
 	if len(entries) == 0 {
 		return
 	}
@@ -163,6 +156,31 @@ func (h *Host) catchUp(s *slot) {
 	err := errInterrupted
 	defer func() { h.endCatchUp(s, sh, entries, err) }()
 	err = h.applyAfter(s, sh, after, entries)
+}
+
+// take returns the entries that the caller is to apply, or none once others have applied all that were deferred before the call.
+// So it waits for two batches at most. A busy shard always has later entries, and its reads would queue up to apply them in turn.
+func (d *deferred) take() ([]replica.Entry, *store.Shard, cluster.Position) {
+	d.mu.Lock()
+	needsNext := len(d.entries) > 0
+	if present := d.applying; present != nil {
+		d.mu.Unlock()
+		<-present
+		d.mu.Lock()
+	}
+	if next := d.applying; !needsNext || next != nil || len(d.entries) == 0 {
+		d.mu.Unlock()
+		if needsNext && next != nil { // Another caller has taken ours.
+			<-next
+		}
+		return nil, nil, cluster.Position{}
+	}
+	defer d.mu.Unlock()
+	entries := d.entries
+	d.entries = d.spare
+	d.since = d.first
+	d.applying = make(chan struct{})
+	return entries, d.shard, d.after
 }
 
 func (h *Host) applyAfter(s *slot, sh *store.Shard, after cluster.Position, entries []replica.Entry) error {
@@ -188,6 +206,8 @@ func (h *Host) endCatchUp(s *slot, sh *store.Shard, entries []replica.Entry, err
 	h.deferredWeight.Add(-weight)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	close(d.applying)
+	d.applying = nil
 	if d.weight.Add(-weight) == 0 {
 		d.shard = nil // which would keep a replaced copy in memory
 	}

@@ -4,13 +4,16 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/write/replica"
 )
 
 // lockShard holds a shard's lock, as a slow query would, until the returned function is called.
@@ -78,14 +81,21 @@ func TestABackupThatCannotApplyWhatItHasAcknowledgedIsReplaced(t *testing.T) {
 	h := r.host(2)
 	s := h.slots.find(0)
 	sh, copies := s.held.Load(), s.copies.Load()
-	s.deferred.applying.Lock()
+	r.eventually("the test is the shard's writer", func() bool {
+		s.deferred.mu.Lock()
+		defer s.deferred.mu.Unlock()
+		isIdle := s.deferred.applying == nil
+		if isIdle {
+			s.deferred.applying = make(chan struct{})
+		}
+		return isIdle
+	})
 	r.write()
 	s.deferred.mu.Lock()
 	entries := s.deferred.entries
 	s.deferred.entries = nil
 	s.deferred.mu.Unlock()
 	h.endCatchUp(s, sh, entries, errors.New("a planted failure"))
-	s.deferred.applying.Unlock()
 	r.heal() // Each read on the way must have the sample.
 	require.Greater(t, s.copies.Load(), copies+1)
 	require.Zero(t, h.deferredWeight.Load())
@@ -114,4 +124,43 @@ func TestABackupThatNobodyReadsAppliesItsSamplesByItself(t *testing.T) {
 			return sh != nil && sh.Position().Index >= last.Index && r.host(i).deferredWeight.Load() == 0
 		})
 	}
+}
+
+func TestAReadWaitsOnlyForTheEntriesThatWereDeferredBeforeIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var d deferred
+		add := func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.entries = append(d.entries, replica.Entry{})
+		}
+		end := func() {
+			d.mu.Lock()
+			close(d.applying)
+			d.applying = nil
+			d.mu.Unlock()
+			synctest.Wait()
+		}
+		results := make(chan int, 3)
+		read := func() {
+			go func() {
+				entries, _, _ := d.take()
+				results <- len(entries)
+			}()
+			synctest.Wait()
+		}
+		add()
+		d.take()
+		read()
+		add()
+		read()
+		read()
+		require.Empty(t, results)
+		end()
+		require.Len(t, results, 2, "the first read is done, and one of the others applies the second entry")
+		require.Equal(t, 1, <-results+<-results)
+		add()
+		end()
+		require.Zero(t, <-results, "the third entry came after the last read")
+	})
 }
