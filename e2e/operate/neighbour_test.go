@@ -121,6 +121,7 @@ func BenchmarkNeighbour(b *testing.B) {
 			gaps := rand.New(rand.NewPCG(*neighbourSeed, uint64(i)))
 			running.Go(func() { fmt.Printf("%s: %s: %s\n", name, kind, timeUntil(end, gaps, requests[kind])) })
 		}
+		time.Sleep(time.Until(end))
 		running.Wait()
 		fmt.Printf("%s: the flood had %.0f requests served a second\n", name, float64(served.Load())/neighbourPhase.Seconds())
 	}
