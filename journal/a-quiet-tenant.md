@@ -1,4 +1,4 @@
-# A quiet tenant beside a flood
+# A quiet tenant beside a flood, and panels beside a fleet-wide read
 
 ## The problem
 
@@ -36,9 +36,24 @@ The rule: while a gateway serves several tenants, each may have the same bytes o
 | Refuse the excess | Not built. A refusal costs a sender its back-off, and waiting unread costs the gateway a goroutine |
 | **A limit that follows probes** | Kept |
 
-In ms, p50/p90/p99, three alternate runs. The older build is main of ten minutes earlier. Only the limit acts on these floods.
+In ms, p50/p90/p99, three alternate runs. The older build is main of ten minutes earlier. The newer has the changes for queries too, which have no other tenant's queries to pass in these floods.
 
-WRITES
+| flood | request | before | after |
+|---|---|---|---|
+| none | ad hoc | 10/13/24, 10/16/26, 11/16/29 | 11/17/23, 11/16/24, 10/12/19 |
+| | panel | 3/5/10, 3/6/14, 3/5/17 | 4/7/12, 3/6/8, 3/5/9 |
+| | write | 23/34/38, 26/35/55, 23/34/40 | 28/47/111, 26/35/41, 21/34/59 |
+| live writes | ad hoc | 482/1,501/1,932, 396/909/1,419, 464/1,110/2,106 | 22/45/91, 21/42/67, 17/33/52 |
+| | panel | 116/399/605, 116/302/499, 173/396/570 | 6/16/47, 6/17/42, 4/13/28 |
+| | write | 368/652/1,105, 363/663/988, 322/530/806 | 37/50/75, 35/53/106, 33/48/58 |
+| | the flood's requests a second | 955, 1,032, 1,298 | 350, 413, 350 |
+| a backlog | ad hoc | 203/647/1,247, 377/991/1,409, 208/761/1,115 | 46/117/204, 33/87/327, 17/41/179 |
+| | panel | 45/128/414, 89/223/342, 50/142/264 | 12/40/71, 10/27/111, 3/15/69 |
+| | write | 117/203/505, 123/201/334, 115/199/270 | 56/85/217, 44/75/280, 34/48/104 |
+| | the flood's requests a second | 688, 698, 716 | 479, 440, 473 |
+
+**So the queries' p99 still misses three times:** it is 2.7 to 5 times beside live writes, and 6 to 14 beside a backlog. I did not find out why a backlog is worse. Its first requests define series, and so cost more for each byte.
+A lone tenant's flood had 1,124 requests a second, against 1,032 before (one run).
 
 **The price is the flood's rate:** a third of what it had with live writes, and two thirds with a backlog. Small rounds cost more for each sample, and wait for the tick.
 
@@ -59,14 +74,19 @@ Each step is one run of seed 1, of 8 to 15 s, so only large differences count.
 
 All of it, in three alternate runs:
 
-QUERIES
+| request | before | after |
+|---|---|---|
+| ad hoc | 79/356/898, 51/193/732, 46/141/550 | 16/42/125, 17/34/97, 28/69/234 |
+| panel | 14/93/477, 7/21/128, 11/32/273 | 5/18/86, 5/15/44, 8/18/140 |
+| write | 32/60/370, 26/45/119, 27/44/171 | 23/36/56, 27/40/66, 27/43/111 |
+| the flood's answers a second | 16, 25, 30 | 47, 22, 17 |
+
+**That is 4 to 16 times the normal p99, and misses too.** These floods came straight after the load, with no calm phase. In one pair of runs with six times as many series in each of the flood's queries, the panel's p99 was 45 before and 72 after.
 
 What is left is the gateway. Refusing 3,000 queries a second takes about a core, a fifth of it to parse them. Half of that compiles the tenant's boundary matcher anew for each query. The garbage brings collections that every request has to help with.
 Refusing a flood's texts before they are parsed, when it is the nodes that are behind, was not built. Nor was a flood of established panels tried: classes share the cores before tenants do, so a quiet tenant's ad hoc query would get a ninth.
 
-LONE
-
-# Fleet-wide reads
+## Fleet-wide reads
 
 The slice `pods` (2.1 million series, 102,000 pods, seed 4417) on the same cores, under live writes. One wide read ran over and over for 6 s, beside 40 established panels and 40 rules a second. One run, in ms.
 
@@ -89,10 +109,10 @@ A node built each series' labels, and looked each pair up by its text. It now co
 
 | | by labels | by numbers |
 |---|---|---|
-BENCH
+| `BenchmarkCardinality`, 55 series for each pair: ns a series, three runs | 937, 1,032, 1,598 | 105, 128, 155 |
 | the slice, with 2.4 series for each pair: s, and the nodes' CPU s, one run after a restart | 11.2, 33 | 5.9, 16 |
 
-The floor is a read of each series' record, about 20 ns, and a cache miss for each different pair. **The slice is far from it,** since it has all the estate's 870,000 pairs and a fiftieth of its series. Each worker of each node meets most pairs,
+The floor is, by estimate, a read of each series' record, about 20 ns, and a cache miss for each different pair. **The slice is far from it,** since it has all the estate's 870,000 pairs and a fiftieth of its series. Each worker of each node meets most pairs,
 and pays a miss in its table, one for the text and a hash. Memory was short there too, so they were counted and shrunk several times. One table for a node's workers would end that, and was not built. The estate itself was not measured.
 
 Near the series limit the count got 422. It shrank at three eighths of the memory for reads, but a query may then have far less, and it looked only between shards. It also never ended early when its client left.
