@@ -56,14 +56,17 @@ That run's panel p99 was 72 to 90 ms, against a target of 40.
 - The first two rise together, and the slow panels' last nodes were spread much as all panels' were. So asking another copy sooner would cure few of them.
 - In one second's trace of a gateway, a goroutine waited 1.2 ms for a core at p99, and 5 at most.
 - Of two senders with the same load, the one that lost 24% of its cores to other guests had twice as many slow panels as the one that lost 3%.
+- On the machines of a later run, a bare TCP echo took 10 to 40 ms at p99. A panel makes two such trips.
 
 So most of it seems to be the machines. Of Tidemark's own, the fleet's wide instants were 0.2% of panels and took 45 ms at the median. They now use both warm replicas, which has not been timed.
 
 ## A rollout at the peak
 
-Six nodes served 10,000 queries a second on 3.3 cores each. A rollout took them to 6, and 3% of queries got 503. The scheduler's counters said that rules had become seven times dearer.
+Six nodes served 10,000 queries a second on 3.3 cores each. A rollout, beside a backlog of a third of the senders, took them to 6, and 3% of queries got 503. The scheduler's counters said that rules had become seven times dearer.
 
 **They had not.** A summary's read still took 0.26 ms of CPU. A turn is measured by the clock, so a read that had waited 1 ms for a lock queued for its next shard. It then held that turn while it waited for
 its metric's feed, whose holder was taking in the new series, or waiting for the shard's lock. A mean of 15 reads on a node were waiting for a feed, and the node had eight turns to give. A read now lends its core while it waits there. That has a test, and has not run at this size.
+Half the slice `pods` at 500 queries a second, with a rollout, showed no such queue and no gain: a rule's p99 was 33 and 60 ms without the loan, and 279 and 42 with it. The slow panels of the worst run waited on the gateway.
+The profile is of the first minute. Late samples may have made reads dearer afterwards, which we did not look at.
 
 Two causes remain. Waits still count as work, in a read's remembered cost and in the pressure. And the first read of a backup applies its deferred entries, while the other reads of that shard wait.
