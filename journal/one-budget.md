@@ -32,7 +32,7 @@ But caches, summaries and the series limit go by the pools' peak. Otherwise each
 
 The floods have no seed; their timing differs at each run. The steady job lost no write in any. The third runs shared their cores with another cluster.
 The last flood leaves little room: a shard there is a quarter of the node, and its checkpoint cannot be refused. Its 99 came while new series took 50 MB in a second, and the summaries' budget was that of the last tick. A growing part now asks for it anew.
-Each kind of request alone, from 64 clients, took the gateway to at most 89.
+The other floods of nodes, of 35 to 110 s and once each, gave 64 to 90, and 97 with native histograms. Each kind of request alone, from 64 clients, took the gateway to at most 89.
 
 ## What each step gave
 
@@ -74,3 +74,5 @@ So the same query passed the first time and failed afterwards, and the count dep
 
 Six clients asked 72 such queries of three nodes of 128 MiB, three times for each build. 0.5.0 answered the three smaller sizes once or twice in 12, and this build did likewise with the larger ones.
 (This build held fewer of the series, so the counts do not compare.) Now a read that one node finds too large is asked again of all its holders.
+That took the 422s from 49 to 53 of 72 down to 21, in one run. The rest are probably calls that were hedged, and so spread unevenly.
+The first version left a hedged call noted as one that might yet answer, and 8 of the 72 queries waited until their timeout.

@@ -25,3 +25,4 @@ A shard that stayed in two zones [has been explained and mended](rejoining.md#a-
 | False pages from another group's recorded series. | [Real, and fixed](bugs/alert-sees-ahead-of-its-source.md). |
 | False pages when a collector's gateway is killed twice. | [One cause is fixed](bugs/second-kill-is-no-silence.md). The suspected one did not show. |
 | Pages and samples were lost while 0.4.0 and 0.5.0 were mixed. | That pair was not tried. With 0.5.0 and its successor, [pages were lost, by two faults that both had](bugs/turn-passes-unsent.md). |
+| A query near one node's limit of memory still gets 422 or not by how its calls are spread. | [21 of 72 in one run](one-budget.md#the-wide-queries-that-got-422), on three overloaded nodes. Hedges are the suspect. |

@@ -179,6 +179,11 @@ func TestAReadThatIsTooLargeForOneNodeIsSpreadOverAll(t *testing.T) {
 		if sent := f.sent(); sent["n0"]+sent["n1"]+sent["n2"] != 4 {
 			t.Errorf("frames: %v", sent)
 		}
+		// Calls that are hedged before they fail may be spread unevenly. But the read must not wait for them again.
+		f.all(behaviour{mostShards: shards/3 + 1, delay: 5 * time.Second})
+		if o := f.read(t, "a"); o.took > 20*time.Second || (o.err != nil && fault.KindOf(o.err) != fault.KindLimit) {
+			t.Errorf("a slow read got %v after %v", o.err, o.took)
+		}
 		f.all(behaviour{mostShards: shards/3 - 1})
 		if o := f.read(t, "a"); fault.KindOf(o.err) != fault.KindLimit {
 			t.Errorf("a read that fits nowhere got %v", o.err)

@@ -106,6 +106,7 @@ func (it item) spreadOut() bool {
 	j.spread = true
 	j.wide = true
 	for _, i := range it.shards {
+		delete(j.tried, attempt{i, it.call.peer}) // An overdue call is noted there as one that may yet answer.
 		j.release(it.call, i)
 	}
 	return true
