@@ -90,7 +90,7 @@ So once writes wait for a recall, it no longer queues, and only gives way. That 
 ## At full size
 
 Six nodes of 55 million series lost a zone for a minute, at 600,000 queries a minute. The nodes opened their shards in 20 and 25 s, from 45 and 56, with other work's help. The zone was whole 65 s after its start, and no node was dropped again.
-But a rollout had overloaded the nodes before the fault, and 3% of queries were being refused. That became 8% while the zone was away, and 35 to 40% for two minutes after its return. Why the return was worse is not known.
+But a rollout and a backlog of senders had overloaded the nodes before the fault, and 3% of queries were being refused. That became 8% while the zone was away, and 35 to 40% for two minutes after its return. Why the return was worse is not known.
 The returned nodes were given their shards to lead while some 40,000 jobs of warm-up waited, and the senders' backlog was draining then too.
 
 ## A node that stays slow
