@@ -38,7 +38,7 @@ A table's integers become floats, and the packer finds the integers again. Packi
 | Give stored sets the offsets that they have in memory | A pair's stored offset can need more bytes than its offset in the dictionary. |
 | **Copy the last state's frames, and add frames for new series** | A Zstandard decoder joins frames, so 0.5.0 reads it. A shard remembers where each set went, in about a byte a series. |
 
-A state with nothing new takes 190 ns a series, and one that is written afresh 420. A deleted series' labels must leave the disk, so nothing is taken over after a deletion, or while a series that it emptied is live.
+A state with nothing new takes 190 ns a series, and one that is written afresh 420. A deleted series' labels must leave the disk, so nothing is taken over after a deletion, or after a series has retired with no samples, which no later deletion would find.
 
 **Wrong guess.** The first benchmark showed no gain at all. Labels cost little while a shard fits the cache, and its profile showed sorting and packing instead. Two builds on
 different cores of this machine also differ by more than the gain.

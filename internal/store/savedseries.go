@@ -23,7 +23,6 @@ type seriesWriter struct {
 	labels *labelpool.Saver
 	// slots is the end of the section of series, and the others are whole sections.
 	slots, places, digests, shortcuts []byte
-	hasEmptySeries                    bool
 
 	// These are of the last series.
 	slot           uint32 // the next
@@ -71,7 +70,6 @@ func (w *seriesWriter) add(s *copiedSeries) {
 	w.newest = s.newest
 	w.ref = ref
 	w.place = s.buffer.Place()
-	w.hasEmptySeries = w.hasEmptySeries || s.newest == noSamples
 }
 
 // addShortcut notes what a reader would otherwise work out from all of a series' labels.

@@ -24,6 +24,7 @@ type savedLabels struct {
 	additions   int
 	renewals    int    // of the pool
 	removal     uint64 // as LastRemoval was
+	erased      uint64 // as state.erased was
 }
 
 // earlierLabels is savedLabels with the bytes of the frames.
@@ -36,7 +37,8 @@ type earlierLabels struct {
 func (sh *Shard) earlierLabels(st *snapshot) earlierLabels {
 	_, p, _ := sh.view()
 	l := p.labels
-	if l.SetBytes == 0 || l.additions >= mostAdditions || l.renewals != st.renewals || l.removal != st.lastRemoval() {
+	mustForget := l.removal != st.lastRemoval() || l.erased != st.erased
+	if l.SetBytes == 0 || l.additions >= mostAdditions || l.renewals != st.renewals || mustForget {
 		return earlierLabels{}
 	}
 	read, err := p.withState(sh.dir)
@@ -58,7 +60,7 @@ func newEncoder() any {
 
 // compress returns the saved state, and what a later one may take over from it.
 func (s *Store) compress(st *snapshot, w *seriesWriter, earlier earlierLabels) ([]byte, savedLabels) {
-	l := savedLabels{Saved: w.labels.Saved(), additions: earlier.additions, renewals: st.renewals, removal: st.lastRemoval()}
+	l := savedLabels{Saved: w.labels.Saved(), additions: earlier.additions, renewals: st.renewals, removal: st.lastRemoval(), erased: st.erased}
 	added := w.labels.Added
 	if len(added.Sets) > 0 {
 		l.additions++
@@ -96,10 +98,6 @@ func (s *Store) compress(st *snapshot, w *seriesWriter, earlier earlierLabels) (
 	addFrame(w.slots)
 	addFrame(tail)
 	out = binary.LittleEndian.AppendUint64(append(out, sizeFrame...), uint64(size))
-	// A series that a deletion has left with no samples retires without a trace, so its labels must not be taken over.
-	if w.hasEmptySeries && l.removal > 0 {
-		l = savedLabels{}
-	}
 	return out, l
 }
 

@@ -83,6 +83,9 @@ func (b *busyShard) write(oneIn int) {
 			case 1:
 				entry.Histogram(ref, b.now, tsdbutil.GenerateTestHistogram(1), nil)
 			case 2:
+				if pod < b.firstPod+100 && !b.withPairs { // It might retire with no samples, and then no labels are taken over.
+					entry.Float(ref, b.now, 1)
+				}
 			default:
 				entry.Float(ref, b.now, 1)
 			}
@@ -155,26 +158,18 @@ func TestACheckpointHasTheSeriesOfItsInstantThoughEntriesGoOn(t *testing.T) {
 
 func TestTheLabelsOfADeletedSeriesAreNotTakenOver(t *testing.T) {
 	b := &busyShard{Shard: emptyShard(t), t: t, r: suite.Rand(t), now: 1e6}
-	saved := func() string {
-		cp, err := b.Checkpoint()
-		require.NoError(t, err)
-		require.NoError(t, cp.Publish())
-		data, err := b.store.decoder.DecodeAll(cp.next.state, nil)
-		require.NoError(t, err)
-		return string(data)
-	}
 	var secret batch.Builder
 	secret.Float(secret.Define(labels.FromStrings("__name__", "g", "secret", "hunter2")), 5, 1)
 	b.apply(secret.Append(nil))
 	b.write(5)
-	require.Contains(t, saved(), "hunter2")
+	require.Contains(t, checkpointText(t, b.Shard), "hunter2")
 
 	deletion := batch.Deletion{ID: 1, MaxT: 10, Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "g")}}}
 	b.apply(deletion.Append(nil))
 	for range retireAfter {
-		require.Contains(t, saved(), "hunter2")
+		require.Contains(t, checkpointText(t, b.Shard), "hunter2")
 		b.write(1)
 		b.apply(batch.Sweep(0))
 	}
-	require.NotContains(t, saved(), "hunter2")
+	require.NotContains(t, checkpointText(t, b.Shard), "hunter2")
 }

@@ -106,12 +106,22 @@ func TestACheckpointForgetsTheLabelsOfASeriesThatRetiredEmpty(t *testing.T) {
 		always.Define(labels.FromStrings("__name__", "g", "id", strconv.Itoa(i)))
 	}
 	apply(once.Append(nil))
-	require.Contains(t, string(sh.encoded()), "hunter2")
+	require.Contains(t, checkpointText(t, sh), "hunter2")
 	for range retireAfter {
 		apply(always.Append(nil))
 		apply(batch.Sweep(0))
 	}
-	require.NotContains(t, string(sh.encoded()), "hunter2")
+	require.NotContains(t, checkpointText(t, sh), "hunter2")
+}
+
+// checkpointText publishes a checkpoint, and returns its state with the labels that it has taken over from the last.
+func checkpointText(t *testing.T, sh *Shard) string {
+	cp, err := sh.Checkpoint()
+	require.NoError(t, err)
+	require.NoError(t, cp.Publish())
+	data, err := sh.store.decoder.DecodeAll(cp.next.state, nil)
+	require.NoError(t, err)
+	return string(data)
 }
 
 // encoded returns a state as a checkpoint has it, but not compressed.
