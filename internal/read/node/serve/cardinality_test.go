@@ -39,9 +39,13 @@ func TestARolloutIsNotGrowthThoughItsOldSeriesRetireEarly(t *testing.T) {
 }
 
 func TestCardinalityNamesARunawayWhoseValuesDoNotFitInMemory(t *testing.T) {
+	requireRunawayNamed(t, newNode(t, 0, Config{Memory: 4 << 20}))
+	leftBySeries := func() int64 { return 2 << 20 }
+	requireRunawayNamed(t, newNode(t, 0, Config{Memory: 64 << 20, QueryLimit: leftBySeries}))
+}
+
+func requireRunawayNamed(t *testing.T, n *node) {
 	const perShard = 10_000
-	n := newNode(t, 0, Config{Memory: 64 << 20})
-	n.memory.queryLimit = func() int64 { return 2 << 20 } // as when the node's series leave little
 	for s, sh := range n.shards {
 		sh.Write(func(b *batch.Builder) {
 			for i := range perShard {

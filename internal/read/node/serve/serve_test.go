@@ -76,6 +76,7 @@ func newNode(tb testing.TB, perShard int, cfg Config) *node {
 	n.Service = New(cfg)
 	tb.Cleanup(func() {
 		require.Zero(tb, n.memory.running.Used(), "memory")
+		require.Zero(tb, n.memory.placed.Used(), "memory that a read has waited for")
 		require.Zero(tb, n.cfg.Cores.Running(), "cores")
 		require.Zero(tb, n.memory.place.Running())
 	})
