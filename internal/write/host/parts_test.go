@@ -22,8 +22,11 @@ func TestALargeUpkeepIsLoggedInPartsAsFarAsTheLevelAllows(t *testing.T) {
 	for i := range series {
 		b.Float(b.Define(labels.FromStrings("__name__", "m", "pod", strconv.Itoa(i))), 1, 1)
 	}
-	out := r.send(batch.Frame{{Data: b.Append(nil)}})[0]
-	require.Equal(t, batch.Committed, out.Status)
+	var out batch.Outcome
+	r.eventually("the series are defined", func() bool {
+		out = r.send(batch.Frame{{Data: b.Append(nil)}})[0]
+		return out.Status == batch.Committed
+	})
 	sh := s.held.Load()
 	entriesFor := func(u batch.Upkeep) uint64 {
 		before := sh.Position().Index
