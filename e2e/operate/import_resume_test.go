@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/backup"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 // countingWrites returns a client that adds up the samples that its writes store.
@@ -62,11 +65,23 @@ func TestAnImportResumesUnlessItsSamplesMayBeGone(t *testing.T) {
 	} {
 		command := []string{"import", dir, "--tenant", name}
 		mend := breakChunks(t, last)
-		_, stderr := load(c.Client, 1, append(command, one.first...)...)
+		var ledger atomic.Value
+		noteLedger := func(r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, backup.LedgerPath) {
+				ledger.Store(r.URL.Path)
+			}
+		}
+		_, stderr := load(watched(c.Client, noteLedger, func(*http.Response) {}), 1, append(command, one.first...)...)
 		require.Contains(t, stderr, last)
 		mend()
 		if one.deletes {
+			require.Contains(t, c.Of(name).Get(ledger.Load().(string)).Body, "content")
+			// A deletion waits only a second for the ledger's removal, which a slow disk can outlast.
 			require.Equal(t, http.StatusNoContent, c.Of(name).Post("/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {"m"}}).Code)
+			rig.Until(t, "the ledger is removed", func() bool {
+				saved := c.Of(name).Get(ledger.Load().(string))
+				return saved.Code == http.StatusOK && !strings.Contains(saved.Body, "content")
+			})
 		}
 		var sent atomic.Int64
 		loaded, _ := load(countingWrites(c.Client, &sent), 0, append(command, one.again...)...)
@@ -103,6 +118,28 @@ func TestAResumedImportStartsAgainIfARivalHasComeIntoItsStream(t *testing.T) {
 	loaded, _ := load(c.Client, 0, "import", dir)
 	require.Zero(t, loaded.Resumed)
 	require.Equal(t, []string{"~unnamed-2"}, loaded.Streams)
+}
+
+// The rival has only the last of 300 series.
+func TestKnownAResumedImportMissesARivalInAFewSeries(t *testing.T) {
+	rig.Parallel(t)
+	c, end, dir := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), t.TempDir()
+	var all []promql.Series
+	for i := range 300 {
+		all = append(all, rig.Series(fmt.Sprintf(`m{i="%03d"}`, i), end-10*minute+8*second, end, minute, one))
+	}
+	mend := breakChunks(t, writeBlock(t, dir, all, nil))
+	require.Equal(t, 1, c.Run("import", dir).Code)
+	mend()
+	c.Write(rig.Series(`m{i="299"}`, end-10*minute+second, end, minute, one))
+	load(c.Client, 0, "import", dir)
+	shown := c.Ask(rig.Query{Expr: `count_over_time(m{i="299"}[1h])`, End: end}).Values()
+	require.Len(t, shown, 1)
+	var broken error
+	if shown[0] > 11 {
+		broken = fmt.Errorf("10 scrapes of two replicas show as %v samples", shown[0])
+	}
+	knownbug.Open(t, "resumed-import-misses-rival", broken)
 }
 
 // A panel has its summary and its cached result before the history comes. A node dies at the import's first write.

@@ -11,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/suite"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/promote"
@@ -92,6 +93,23 @@ func TestAPointFromAFastClockThatIsSentAgainAcrossAChangeCountsOnce(t *testing.T
 	for _, at := range []float64{1480, 1500, 1520} {
 		require.Equal(t, []float64{at}, shownAt(r.stored(), at))
 	}
+}
+
+// The gateway of the first try has the schedule from before the command, and its write is held up until the retry has committed.
+func TestKnownAFastClocksPointThatCommitsAfterItsRetryCountsTwice(t *testing.T) {
+	r := newRig(t)
+	export := func() { r.send(reading{with(withID + " zone=a"), "", "m", isSum, nil, 1, 1500, 1500}) }
+	r.promote(from(1000, "zone"))
+	export()
+	r.promote()
+	export()
+	shown := shownAt(r.stored(), 1500)
+	require.Contains(t, shown, 1500.0)
+	var broken error
+	if len(shown) > 1 {
+		broken = fmt.Errorf("one point shows as %v", shown)
+	}
+	knownbug.Open(t, "promoted-point-counts-twice", broken)
 }
 
 func TestALatePointFromJustBeforeAChangeDoesNotReviveItsSeries(t *testing.T) {
