@@ -47,7 +47,7 @@ A new series was found out by a round, and sent in the next one with its whole g
 | up to four, and a source is confirmed although another of its request is not | none | 30; 56 |
 
 At full size, 0.04% of requests took two rounds, where a tenth have a new series. The p99 there was still 700 ms, from stalls of the nodes' disks.
-A later run on six nodes, with five times the queries and two thirds of the senders, had about 116 ms in the gateway, from buckets that double. **So the must of 100 ms is missed.**
+A later run on six nodes, with five times the queries and two thirds of the senders, had about 116 ms in the gateway, from buckets that double. **So the target of 100 ms is missed.**
 In its rollout, with senders catching up, a tenth of requests took two rounds again. Probably they had more than four unconfirmed sources, both new and known. That was not traced.
 
 **Wrong guess.** We reckoned that a new source would seldom share a request with one that awaits confirming. But a pod's three exporters start together, and a request with a miss confirmed nothing, so the mixture lasted.
@@ -74,7 +74,7 @@ The rival is the format of the commit before "batch: pack floats in columns that
 | ns to write a gateway's | 16.3, 16.0, 17.7 | 19.8, 20.0, 20.3 |
 | ns to write a log's | 25.1, 16.0, 15.5 | 26.6, 15.7, 15.4 |
 
-The columns stay: a log's entry is read three times. At full size, a build with the look-ups and without the columns took 17 bytes a sample. **The must of 12 is missed, and no coding of these fields can meet it.**
+The columns stay: a log's entry is read three times. At full size, a build with the look-ups and without the columns took 17 bytes a sample. **The target of 12 is missed, and no coding of these fields can meet it.**
 
 | bytes a sample, in columns | header | heads | times and generations | keys or slots | values |
 |---|---|---|---|---|---|
@@ -118,7 +118,7 @@ tidemark-bench compare --scale 1 --seed 6143 --history 30s --warmup 45s --durati
 | panel p50; p99, ms | 6.5 / 5.6 / 5.5; 36.2 / 24.6 / 33.5 | 5.1 / 4.9 / 4.6; 20.5 / 25.6 / 25.1 |
 | peak resident GB | 22.0 / 18.8 / 18.6 | 16.7 / 16.6 / 16.6 |
 
-**The must is missed,** by 9% between the best runs and 19% between the medians. With hardly any queries, and before ticks were kept whole, 0.5.0's one undisturbed run took 3.39 cores, and two of the later build 4.11 and 4.19.
+**The target is missed,** by 9% between the best runs and 19% between the medians. With hardly any queries, and before ticks were kept whole, 0.5.0's one undisturbed run took 3.39 cores, and two of the later build 4.11 and 4.19.
 The gateway had 0.2 of that difference, and the nodes 0.5. So most of it is writes.
 
 Keys are what stands in the way. At full load 0.5.0's table holds every series, so a gateway hashes a series' bytes once and a primary logs the entry as it comes. Now a gateway walks the labels and places each metric,

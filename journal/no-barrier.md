@@ -67,7 +67,7 @@ So did gateways' checks of readiness, which the benchmark never makes; they now 
 
 ## What stands in the way
 
-| must | now | what the measurements blame |
+| target | now | what the measurements blame |
 |---|---|---|
 | a write's p99 of 100 ms | 240 to 700 on nine machines | A request needs a sync on every node. Other guests took up to 29% of a machine, and single syncs took 2 s with little written. In a trace, a node's own steps were about 8 ms of a round of 29. In a rollout at the peak, workers also wait for cores, and [some readers](short-holds.md#what-is-left) hold a lock |
 | six cores for ingest | 6.5 on six nodes, before the gateways' 3 | Applying is 41% of the nodes' share, checkpoints 13%, keys 9% and the collector 6%. A primary cannot let samples rest |

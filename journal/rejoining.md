@@ -102,7 +102,7 @@ I also tried to hand no shard to a node for 30 s after a stall. Four tests right
 
 ## A shard that stayed in two zones
 
-[A tester saw that once](keys-checked.md), on four nodes near their series limit. The simulation of assignment shows it at 88%, and not at 80. With two nodes down, a rescue put a copy in a zone that had one, in the place of a node
+[We saw that once](keys-checked.md), on four nodes near their series limit. The simulation of assignment shows it at 88%, and not at 80. With two nodes down, a rescue put a copy in a zone that had one, in the place of a node
 that was only down. No copy goes to a node over 85%, so that node never got its shard back.
 
 | option | |
