@@ -20,6 +20,9 @@ import (
 
 // Suspects appends what a selector may match, between two times, of the series that seemed to have a second writer.
 func (sh *Shard) Suspects(dst []suspect.Finding, selector []*labels.Matcher, mint, maxt int64) []suspect.Finding {
+	if !sh.headline().hasSuspects {
+		return dst
+	}
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	return sh.suspects.Find(dst, selector, max(mint, sh.floor), maxt)

@@ -144,6 +144,7 @@ func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 	}
 	sh.state, err = sh.store.unpackState(packed)
 	sh.published = newPublished(&sh.state, packed)
+	sh.mu.publish()
 	return err
 }
 

@@ -25,11 +25,7 @@ import (
 var ErrNotYet = errors.New("the shard still holds samples by the rule of an earlier release")
 
 // Moves returns the state after the last entry applied, which need not have committed.
-func (sh *Shard) Moves() widen.State {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	return sh.moves.State
-}
+func (sh *Shard) Moves() widen.State { return sh.headline().moves }
 
 // NewInLoad returns the weight of the series that the Samples of a widen.Load would add to the live ones.
 func (sh *Shard) NewInLoad(samples []byte) (weight int64) {

@@ -65,11 +65,7 @@ func (n *news) dropRepeats() {
 }
 
 // Listing says whether the shard's pods may be listed for hints.
-func (sh *Shard) Listing() batch.Listing {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	return sh.listing
-}
+func (sh *Shard) Listing() batch.Listing { return sh.headline().listing }
 
 // News returns the pods that were logged after since, up to a position. ok is false if the shard cannot tell.
 func (sh *Shard) News(since cluster.Position) (pods []placement.Pod, upTo cluster.Position, ok bool) {

@@ -243,6 +243,9 @@ func (sh *Shard) removeNothing(pos cluster.Position, record func(int64)) error {
 // Removed returns the metrics whose hidden samples have gone since a mark (0 for all), and the new mark. No list of changes tells
 // of that, so whoever follows such a metric must begin again.
 func (sh *Shard) Removed(since uint64) (metrics []string, mark uint64) {
+	if since == sh.headline().removals {
+		return nil, since
+	}
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	return sh.mover.Removed(since)

@@ -220,6 +220,8 @@ func (s *Store) newShard(id cluster.ShardID) *Shard {
 	sh.mover = moves.NewMover(&sh.moves, shardForMoves{slotView{sh}})
 	sh.chooser = pairs.NewChooser(&sh.replicas, &shardForPairs{liveForPairs{&sh.state}, sh}, sh.mu.RLocker(), &sh.floor)
 	sh.arrivals.since = time.Now().UnixMilli()
+	sh.mu.shard = sh
+	sh.mu.publish()
 	return sh
 }
 

@@ -39,6 +39,9 @@ type span struct{ from, to int64 }
 // Clone returns a copy that later changes do not touch.
 func (t *Table) Clone() Table { return Table{slices.Clone(t.records)} }
 
+// IsEmpty reports whether no series is suspect.
+func (t *Table) IsEmpty() bool { return len(t.records) == 0 }
+
 // Add records that a series was suspect at a time, and for Hindsight before.
 func (t *Table) Add(lset labels.Labels, at int64) {
 	f := findingOf(lset)

@@ -53,6 +53,9 @@ func (mv *Mover) Removed(since uint64) (metrics []string, mark uint64) {
 	return metrics, mv.remains.removals
 }
 
+// Removals returns the mark that Removed would.
+func (mv *Mover) Removals() uint64 { return mv.remains.removals }
+
 // Purged reports whether this copy has nothing of a metric that it has released, or has never released it.
 func (mv *Mover) Purged(metric string) bool {
 	return !mv.state.Released(metric) || mv.remains.purged[metric]
