@@ -102,7 +102,7 @@ func (j *job) work(w *sched.Worker, do work) {
 }
 
 func (j *job) workOn(w *sched.Worker, do work) {
-	ctx := &paced{Context: j.query.ctx, job: j, worker: w}
+	ctx := &paced{Context: sched.WithWorker(j.query.ctx, w), job: j, worker: w}
 	picked := new(store.Picked)
 	for j.hasWork() {
 		j.fail(nil, ctx.Err())

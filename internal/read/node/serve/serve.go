@@ -309,11 +309,16 @@ func (q *query) attested(asks []shardapi.Ask, route *routing, read func([]source
 	}
 }
 
-func (q *query) beginRead(id cluster.ShardID) (*store.Shard, uint64, bool) {
+// beginRead counts a backup's catching up as the writes' work, not as the query's.
+func (q *query) beginRead(id cluster.ShardID) (sh *store.Shard, ticket uint64, ok bool) {
 	if q.isProbe && q.cfg.BeginProbe != nil {
 		return q.cfg.BeginProbe(id)
 	}
-	return q.cfg.Shards.BeginRead(id)
+	if q.cfg.Lags == nil || !q.cfg.Lags(id) {
+		return q.cfg.Shards.BeginRead(id)
+	}
+	q.worker.Block(func() { sh, ticket, ok = q.cfg.Shards.BeginRead(id) })
+	return sh, ticket, ok
 }
 
 // tellCost gives each shard an equal part of the work done since before.

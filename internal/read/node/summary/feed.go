@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -72,13 +73,10 @@ func (f *feed) part(s *summary) (p *part, ok bool) {
 	return f.partLocked(s)
 }
 
-// partToRead is part for a read, which lends its core while it waits. In a rollout the feed is often busy with new series. Every
-// turn of the node would then be held by a read of one hot shard, and the reads of all other shards would queue behind those.
-func (f *feed) partToRead(s *summary, cores *sched.Cores) (p *part, ok bool) {
+// partToRead is part for a read, which holds no turn while it waits. In a rollout the feed is often busy with new series.
+func (f *feed) partToRead(ctx context.Context, s *summary) (p *part, ok bool) {
 	if !f.mu.TryLock() {
-		endLoan := cores.Lend()
-		f.mu.Lock()
-		endLoan()
+		sched.Block(ctx, f.mu.Lock)
 	}
 	defer f.mu.Unlock()
 	return f.partLocked(s)

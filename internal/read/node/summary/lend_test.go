@@ -22,6 +22,7 @@ func TestAReadThatWaitsForItsFeedKeepsNobodyFromACore(t *testing.T) {
 
 	reader, other := cores.Begin(sched.Rule), cores.Begin(sched.Rule)
 	require.NoError(t, reader.Wait(t.Context()))
+	w.worker = reader
 	var read sync.WaitGroup
 	w.parts()[0].feed.mu.Hold(func() {
 		read.Go(func() {

@@ -92,7 +92,7 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 }
 
 func (r *reader) readFeed(ctx context.Context, f *feed, sc *scratch, t *partial.Table, a *shardapi.Attest) (cost scan.Cost, err error) {
-	p, followed := f.partToRead(r.summary, r.helpers.cores)
+	p, followed := f.partToRead(ctx, r.summary)
 	switch {
 	case !followed:
 		a.Status = shardapi.NotCovered

@@ -26,6 +26,7 @@ import (
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -51,6 +52,7 @@ type world struct {
 	written map[string]*promql.Series // what the oracle sees
 	refs    map[string]batch.Ref
 	floor   int64
+	worker  *sched.Worker // of the reads, or nil
 }
 
 func newWorld(tb testing.TB, shards int, cfg Config) *world {
@@ -191,10 +193,14 @@ func (w *world) read(id plan.ID, l *leaf.Leaf, g leaf.Grid) answer {
 func (w *world) readCovering(id plan.ID, l *leaf.Leaf, g, cover leaf.Grid) answer {
 	a := answer{table: partial.New(l, g), attests: make([]shardapi.Attest, len(w.shards))}
 	read := w.Reader(&shardapi.Read{Leaf: l, Grid: g, Cover: cover, Summary: id})
+	ctx := context.Background()
+	if w.worker != nil {
+		ctx = sched.WithWorker(ctx, w.worker)
+	}
 	for i, sh := range w.shards {
 		a.attests[i] = shardapi.Attest{ID: sh.ID, Status: shardapi.NoSummary, Floor: sh.Floor()}
 		if read != nil {
-			cost, err := read(context.Background(), a.table, sh.Shard, &a.attests[i])
+			cost, err := read(ctx, a.table, sh.Shard, &a.attests[i])
 			if err != nil {
 				w.Error(err)
 			}
