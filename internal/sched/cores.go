@@ -44,6 +44,7 @@ type Cores struct {
 	running  []*Worker
 	resting  int
 	lent     int           // see Lend
+	kept     int           // see KeepForWrites
 	watching bool          // for overruns, by a timer
 	owed     time.Duration // rest
 	clock    time.Duration // the share of the class that was served last
@@ -263,9 +264,9 @@ func (c *Cores) watchLocked() {
 	}
 }
 
-// placesLocked returns how many workers may run: one for each core, and those that stand in for the ones that have overrun.
+// placesLocked returns how many workers may run: one for each core, and those that stand in for writers and for the ones that have overrun.
 func (c *Cores) placesLocked(cores int) int {
-	places, overran := cores, 0
+	places, overran := cores, c.kept
 	now := time.Now()
 	for _, w := range c.running {
 		switch turn := w.turnAt(now); {
@@ -282,7 +283,7 @@ func (c *Cores) placesLocked(cores int) int {
 }
 
 func (c *Cores) dispatchLocked(cores int) {
-	cores += c.lent
+	cores += c.lent - c.kept
 	c.grantLocked(cores)
 	if c.yield != nil && slices.ContainsFunc(c.queues[:], func(q queue) bool { return len(q.waiting) > 0 }) {
 		c.watchLocked()

@@ -19,6 +19,8 @@ const (
 	checkEvery = 2 * time.Millisecond
 	// spareWorkers beyond the cores stand in for those that wait for a shard's lock.
 	spareWorkers = 4
+	// overdue is how long a task may wait for a worker before queries give up cores to the workers.
+	overdue = 10 * time.Millisecond
 )
 
 // applier applies each shard's entries without waiting for any other shard, or for the log.
@@ -33,6 +35,7 @@ type applier struct {
 	deferred jobQueue // slots with deferred entries
 	weight   int64    // of both
 	workers  int
+	kept     int  // workers for which the scheduler keeps cores
 	hasTaken bool // some worker has taken a job since the last check
 	isSet    bool // check is
 	// The Works are numbered from 1. A task that ends before its Work is logged is finished together with that.
@@ -191,8 +194,18 @@ func (a *applier) inspect() {
 	if a.workers > 0 { // They keep Host.running above zero.
 		a.hireLocked(wanted)
 	}
+	if q := &a.awaited; q.len() > 0 && a.h.now()-q.jobs[q.next].queued > overdue {
+		a.keepCoresLocked(a.workers)
+	}
 	a.mu.Unlock()
 	a.report()
+}
+
+func (a *applier) keepCoresLocked(workers int) {
+	if workers != a.kept {
+		a.kept = workers
+		a.h.cfg.Cores.KeepForWrites(workers)
+	}
 }
 
 func (a *applier) work() {
@@ -243,6 +256,7 @@ func (a *applier) exchange(done job) (j, next job, ok bool) {
 	}
 	if q.len() == 0 || a.h.ctx.Err() != nil {
 		a.workers--
+		a.keepCoresLocked(min(a.kept, a.workers))
 		if a.workers == 0 && a.isSet && a.check.Stop() {
 			a.isSet = false
 		}
