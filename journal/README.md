@@ -8,7 +8,7 @@ kept up to date. [docs/](../docs/architecture.md) describes the product as it is
 | plans | [plan epochs](plan-epochs.md), [adopting a version](plan-adoption.md), [demand and the planner](planner.md), [the planner against other policies](planner-replay.md), [the miss storm](storm.md) | the end of [the planner](planner.md), [the census of holdings](census.md), [20,000 dashboards in a minute](opening.md) |
 | summaries | [late data](summaries.md), [shared upkeep](shared-upkeep.md), [sketches](sketches.md), [a summary for every form](every-form.md) | [one watermark, and columns](columns.md), [quantiles that invent no value](quantiles.md), [the live edge](live-edge.md), [old steps in a file](shelf.md), [the standby](standby.md), [summaries by the strip](members.md), [steps that outlast a crash](saved-steps.md), [shared summaries](shared-summaries.md), [30-day windows](long-windows.md) |
 | reads | [splitting](splitting.md), [kernels](kernels.md), [the exact path](exact-path.md), [gathering](gather.md), [subscriptions](subscriptions.md), [what a frame costs](messages.md), [the result cache](result-cache.md), [one cache for all gateways](one-cache.md), [crossing features](crossing-features.md) | [rounding](rounding.md), [refreshing only what changed](patches.md), [late reads](late-reads.md), [wide replies](wide-replies.md), [a refresh that is numbers only](windows.md), [finishing on the nodes](finishing-on-nodes.md), [scans that meet](shared-scans.md), [16 series at once](lanes.md), [confirming by the news](confirming.md), [many gateways](many-gateways.md), [remote read and federation](ways-out.md), [a read costs what it selects](selecting.md), [the new reads checked](reads-checked.md), [a read in one round trip](witnesses.md), [wide classes, joins and look-ups](wide-classes-and-joins.md) |
-| overload | [admission](admission.md), [overload](overload.md), [bulk replies](bulk-replies.md), [shared cores](shared-cores.md), [ingest first](ingest-first.md) | [one scheduler](scheduler.md), [the series limit](series-limit.md), [its counts](series-counts.md), [its bytes](limit-in-bytes.md), [retiring takes memory](retiring-takes-memory.md), [one budget of memory](one-budget.md), [room for a billion](limit-two-fifths.md), [tenants](tenants.md), [tenants checked](tenants-checked.md), [a quiet tenant](a-quiet-tenant.md), [quotas get headroom](quota-headroom.md), [quotas checked](quotas-checked.md), [drop rules and blocked queries](drop-rules.md), [repair on what serving leaves](repair-on-what-is-left.md), [rejoining](rejoining.md) |
+| overload | [admission](admission.md), [overload](overload.md), [bulk replies](bulk-replies.md), [shared cores](shared-cores.md), [ingest first](ingest-first.md) | [one scheduler](scheduler.md), [the series limit](series-limit.md), [its counts](series-counts.md), [its bytes](limit-in-bytes.md), [retiring takes memory](retiring-takes-memory.md), [one budget of memory](one-budget.md), [room for a billion](limit-two-fifths.md), [tenants](tenants.md), [tenants checked](tenants-checked.md), [a quiet tenant](a-quiet-tenant.md), [quotas get headroom](quota-headroom.md), [quotas checked](quotas-checked.md), [drop rules and blocked queries](drop-rules.md), [repair on what serving leaves](repair-on-what-is-left.md), [rejoining](rejoining.md), [the peak](the-peak.md) |
 | writes | [the gateway's write path](ingest.md), [the specifications, and pairs](specifications.md), [replication](replication.md), [its simulation](simulation.md) | [write ticks](write-ticks.md), [a writer for each series of a pair](pairs.md), [OTLP identity](otlp-identity.md), [replicas as streams](replica-streams.md), [choosing a replica, and loads](choosing-and-loads.md), [delayed markers](delayed-markers.md), [a label that changes](pair-handovers.md), [a reset under skew](pair-reading-order.md), [naming the replica label](replica-label.md), [the last rows of pairs and OTLP](pairs-last-rows.md), [OTLP labels from the point](otlp-from-the-point.md), [promoted attributes](otlp-promotion.md), [why deltas are refused](otlp-deltas.md), [the cost of an OTLP sample](otlp-speed.md), [exemplars](exemplars.md), [senders that a tick holds back](senders-behind.md), [loads with no name](unnamed-loads.md), [their tickets and last hours](unnamed-loads-tickets.md), [what wakes a node](wake-ups.md), [short defines and runs](short-entries.md), [keys of series](keys.md), [a short tick](short-tick.md), [no barrier between shards](no-barrier.md), [short holds of a lock](short-holds.md), [from a sender to a primary](gateway-path.md) |
 | storage | [the store](store.md), [block encodings](block-encoding.md), [backup](backup.md) | [one design of files, log and placement](one-migration.md), [reading siblings together](siblings.md), [the side-by-side layout](side-by-side.md), [the store's ingest and memory](store-ingest.md), [catching up](catch-up.md), [deletion](deletion.md), [formats that grow](formats-that-grow.md), [tiles](tiles.md), [strips in memory](strips.md), [selecting by strip](selection.md), [dense files](dense-files.md), [checkpoints on large nodes](checkpoint-period.md), [the last minutes in memory](tails.md), [old samples only there](remote-files.md), [the bucket](bucket.md), [the bucket checked](bucket-checked.md), [spare manifests](spare-manifests.md), [dividing the store](dividing-the-store.md), [a series' memory and a day of churn](series-memory.md), [restarting a large node](restart.md), [what keeps files resident](mapped-files.md), [cheaper checkpoints and merges](checkpoints-and-merges.md), [importing at the cluster's speed](import-at-the-clusters-speed.md) |
 | rules | | [rules](rules.md), [rules under faults](rules-under-faults.md), [late senders](rules-and-late-senders.md), [repairing recorded samples](repair.md), [backfill](backfill-by-stretches.md), [edits](edits-have-times.md), [both checked](repair-checked.md), [their last wrong answers](rules-last-rows.md) |
