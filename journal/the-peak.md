@@ -43,8 +43,11 @@ Three nodes, a gateway and a controller shared three cores, each with `GOMAXPROC
 | build | the machine's load | the backlog took, s | other senders behind, s | write p50, ms | panel p50; p99, ms | failed of 48,000 | wrong answers |
 |---|---|---|---|---|---|---|---|
 | before | about 170 | 88 | 5.5 | 427 | 299; 17,139 | 9,508 | 0 of 100 |
+| before, again | 8 to 20 | 63 | 1.3 | 215 | 95; 1,439 | 0 | 0 of 111 |
 | the first two rules | 30 to 45 | 60 | 2.3 | 228 | 108; 2,945 | 0 | 0 of 120 |
 | all three | 70 to 80 | 31 | 0.7 | 64 | 26; 454 | 0 | 0 of 122 |
+
+The first two rules alone showed no gain, and a worse p99 on a busier machine. All three halved the backlog's time, but that run also used 2.6 cores where the two before it in the table used 2.95, which we cannot explain.
 
 In the first row it was the gateway that refused, and not the nodes. The backlog shrank in every run. So this is an overload, but **the spiral itself was not reproduced,** and its known issue stays until six machines say otherwise.
 
