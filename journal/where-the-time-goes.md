@@ -91,3 +91,7 @@ The run ended eight minutes after the nodes were back, and not ten.
 | a write's p99 of 100 ms | 160 | A request waits for every shard, and a node's batch for its slowest. Growing arrays and copying for a checkpoint still hold a shard's lock |
 | senders 10 s behind after a zone's loss | 18 | A node rejoins before it can keep up, and catching up is outside the scheduler |
 | a first scrape at full speed | ten times the limit | The machines are a third to half idle. The next step is to let each shard's entries go on without the rest of their batch |
+
+## The fourth question
+
+A node's shards no longer wait for each other, a checkpoint copies in pieces, and a read is confirmed in the same round trip. On nine nodes, what are the locks, the garbage and the cores spent on now?
