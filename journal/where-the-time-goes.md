@@ -95,3 +95,7 @@ The run ended eight minutes after the nodes were back, and not ten.
 ## The fourth question
 
 A node's shards no longer wait for each other, a checkpoint copies in pieces, and a read is confirmed in the same round trip. On nine nodes, what are the locks, the garbage and the cores spent on now?
+
+## The fifth question
+
+At five times the queries, with a rollout and a backlog, does the estate on six machines lose a zone and take it back with no failed query, and with senders under 10 s behind?
