@@ -36,3 +36,7 @@ The nodes stood at 80 to 90% of their limits, and had retired the quiet series. 
 What held: the founding, the placement (the fullest node had 1.1 times the median), the controller, and `status` in 0.4 s.
 
 **Wrong guess.** On paper we had looked for counts that overflow, and for work in proportion to the nodes. Nothing of that kind showed. What broke was work in proportion to a shard, since shards were ten times as large, and waiting for the slowest of many.
+
+## The second question
+
+A node's shards no longer wait for each other, a returning series costs 6 µs, indexes are built off the lock, and the limit is higher. Do sixty nodes now hold a billion series, with right answers, and through the loss of a zone?
