@@ -15,6 +15,9 @@ const (
 	historyRequests = 288
 	// caughtUp is the backlog, in milliseconds, that is left for Live.
 	caughtUp = 2 * world.Interval
+	// A pass sends the labels of every series, so a large fleet's never take under 20 s, and shrink ever more slowly.
+	// Live takes over a backlog of up to nearlyCaughtUp once a pass has failed to halve it.
+	nearlyCaughtUp = 90_000
 )
 
 // Load writes the history from Origin to about now, oldest first, with many samples of a series in each request.
@@ -25,7 +28,7 @@ func (f *Feed) Load(ctx context.Context, progress func(reached int64)) error {
 	// The first pass is never skipped: it overtakes whatever an earlier feed wrote beyond its Loaded.
 	for previous, small := int64(math.MaxInt64), int64(0); ; small = caughtUp {
 		backlog := time.Now().UnixMilli() - reached
-		if backlog <= small || backlog >= previous {
+		if backlog <= small || backlog >= previous || (backlog <= nearlyCaughtUp && 2*backlog > previous) {
 			return nil
 		}
 		previous = backlog
