@@ -179,10 +179,28 @@ func (c *column) holders(t *table, code int32, visit func(i int32, lanes lane.Ma
 			return
 		}
 	}
-	for place := c.lanes.chain(code).last; place >= 0; place = c.lanes.items[place].previous {
-		pattern, at := t.at(place)
-		for i := t.spans[pattern].last; i >= t.spans[pattern].first; i-- {
-			if r := &t.rows[i]; r.pattern == pattern && r.lanes.Has(at) && !visit(i, lane.Only(at)) {
+	for pattern, replaced := range c.patternsWith(t, code) {
+		for at := t.users[pattern].last; at >= 0; at = t.uses[at].previous {
+			i := t.uses[at].row
+			r := &t.rows[i]
+			if lanes := r.lanes & replaced; r.pattern == pattern && lanes != 0 && !visit(i, lanes) {
+				return
+			}
+		}
+	}
+}
+
+// patternsWith gives each pattern whose variants have a value, and those lanes.
+func (c *column) patternsWith(t *table, code int32) iter.Seq2[uint32, lane.Mask] {
+	return func(yield func(uint32, lane.Mask) bool) {
+		for place := c.lanes.chain(code).last; place >= 0; {
+			pattern := t.at(place)
+			first := int32(t.starts[pattern])
+			var lanes lane.Mask
+			for ; place >= first; place = c.lanes.items[place].previous {
+				lanes |= lane.Only(int(place - first))
+			}
+			if !yield(pattern, lanes) {
 				return
 			}
 		}
@@ -192,9 +210,11 @@ func (c *column) holders(t *table, code int32, visit func(i int32, lanes lane.Ma
 // reach returns how many rows holders looks at. It stops counting at limit.
 func (c *column) reach(t *table, code int32, limit int) int {
 	n := int(c.bases.chain(code).count)
-	for place := c.lanes.chain(code).last; place >= 0 && n < limit; place = c.lanes.items[place].previous {
-		pattern, _ := t.at(place)
-		n += 1 + int(t.spans[pattern].last-t.spans[pattern].first)
+	for pattern := range c.patternsWith(t, code) {
+		if n >= limit {
+			break
+		}
+		n += int(t.users[pattern].count)
 	}
 	return n
 }

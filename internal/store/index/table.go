@@ -50,21 +50,22 @@ func (p *patterns) ref(base, pattern uint32, i int) labelpool.Ref {
 	return labelpool.Ref{Base: base}
 }
 
-// at returns the pattern and the lane of a place in variants.
-func (p *patterns) at(place int32) (pattern uint32, i int) {
+// at returns the pattern that has a place in variants.
+func (p *patterns) at(place int32) (pattern uint32) {
 	next, _ := slices.BinarySearch(p.starts, uint32(place)+1)
-	return uint32(next - 1), int(uint32(place) - p.starts[next-1])
+	return uint32(next - 1)
 }
 
-// span is the rows from first to last.
-type span struct{ first, last int32 }
+// A use says that a row has been given a pattern. The row may have got a longer pattern since.
+type use struct{ row, previous int32 }
 
 // table is the rows of a metric. A row keeps its number and its base, so a column only grows.
 type table struct {
 	patterns
 	rows    []row
-	order   []int32           // the first so many rows, by compareRows
-	spans   []span            // by pattern: it holds all the rows that have that
+	order   []int32 // the first so many rows, by compareRows
+	users   []chain // by pattern: its uses, from the last to the first
+	uses    []use
 	byHash  map[uint64]uint32 // patterns
 	columns []*column
 
@@ -75,7 +76,7 @@ type table struct {
 }
 
 func newTable() *table {
-	return &table{patterns: patterns{starts: []uint32{0, 0}}, spans: make([]span, 1)}
+	return &table{patterns: patterns{starts: []uint32{0, 0}}, users: []chain{{last: -1}}}
 }
 
 // age follows a sweep, and reports whether the table is worth keeping.
@@ -185,17 +186,24 @@ func (t *table) join(i int32, members []Member) {
 			n = max(n, int(m.Lane)+1)
 		}
 	}
-	if n > 0 {
-		r.pattern = t.intern(variants[:n], i)
+	if n == 0 {
+		return
 	}
+	pattern := t.intern(variants[:n])
+	if pattern == r.pattern {
+		return
+	}
+	r.pattern = pattern
+	users := &t.users[pattern]
+	t.uses = append(grow(t.uses, 1), use{i, users.last})
+	users.last = int32(len(t.uses) - 1)
+	users.count++
 }
 
-// intern returns the number of a pattern that a row gets.
-func (t *table) intern(variants []uint32, i int32) uint32 {
+// intern returns the number of a pattern.
+func (t *table) intern(variants []uint32) uint32 {
 	hash := xxh3.Hash(unsafe.Slice((*byte)(unsafe.Pointer(&variants[0])), 4*len(variants)))
 	if pattern, known := t.byHash[hash]; known && slices.Equal(t.of(pattern), variants) {
-		s := &t.spans[pattern]
-		*s = span{min(s.first, i), max(s.last, i)}
 		return pattern
 	}
 	if t.byHash == nil {
@@ -205,7 +213,7 @@ func (t *table) intern(variants []uint32, i int32) uint32 {
 	t.byHash[hash] = pattern
 	t.variants = append(grow(t.variants, len(variants)), variants...)
 	t.starts = append(t.starts, uint32(len(t.variants)))
-	t.spans = append(t.spans, span{i, i})
+	t.users = append(t.users, chain{last: -1})
 	return pattern
 }
 
