@@ -18,6 +18,7 @@ type headline struct {
 	removals    uint64 // the mark of Removed
 	hasSuspects bool
 	moves       widen.State
+	series      int64 // as in Usage
 }
 
 // shardLock is a shard's lock, which publishes the headline as a writer lets go. So the headline has every entry whose Apply has
@@ -40,6 +41,7 @@ func (l *shardLock) publish() {
 	l.latest.Store(&headline{
 		position: sh.history.Last, floor: sh.floor, listing: sh.listing,
 		removals: sh.mover.Removals(), hasSuspects: !sh.suspects.IsEmpty(), moves: sh.moves.State,
+		series: int64(int(sh.live.series.Len()) - sh.live.streams),
 	})
 }
 

@@ -22,6 +22,7 @@ func TestTheStartOfAReadDoesNotWaitForAnEntry(t *testing.T) {
 	sh.history.Add(cluster.Position{Epoch: 1, Index: 3})
 	require.Equal(t, swept, sh.Position(), "half an entry does not count")
 	require.EqualValues(t, 2, sh.Floor())
+	require.EqualValues(t, sh.live.series.Len(), sh.SeriesCount())
 	require.Equal(t, listing, sh.Listing())
 	require.True(t, sh.Moves().IsZero())
 	require.Empty(t, sh.Suspects(nil, nil, math.MinInt64, math.MaxInt64))

@@ -21,6 +21,8 @@ func (sh *Shard) Select(dst []Series, ms []*labels.Matcher, mint, maxt int64) ([
 // selectMemory calls search under the lock, with mint raised to the floor, unless the range is then empty. It returns that
 // mint, and the files whose catalogs hold the series that are not in memory.
 func (sh *Shard) selectMemory(mint, maxt int64, search func(mint int64)) ([]*shardfile.File, int64, error) {
+	sh.selecting <- struct{}{}
+	defer func() { <-sh.selecting }()
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	mint = max(mint, sh.floor)

@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -215,6 +216,7 @@ func (s *Store) openShards() []*Shard {
 func (s *Store) newShard(id cluster.ShardID) *Shard {
 	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), nextEvent: new(loggedEvent), state: s.emptyState(), published: nothingPublished()}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
+	sh.selecting = make(chan struct{}, runtime.GOMAXPROCS(0))
 	sh.remote = s.tier.Keeper(shardForRemote{sh}, id, sh.dir)
 	sh.exemplarKeeper = exemplars.NewKeeper(&sh.exemplars, &sh.moves.State)
 	sh.mover = moves.NewMover(&sh.moves, shardForMoves{slotView{sh}})

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/bucket/uploader"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/pulse"
@@ -106,10 +107,18 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	widening.serveCensus(p.Server)
 	serveTenantSearch(p.Server, shards)
 	warmth := warmthReporter{keeper, shards, agent.Map}
+	var (
+		parts    gauge[[]policy.Part]
+		expiring gauge[bool]
+	)
 	agent.SetHooks(member.Hooks{
-		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring,
+		Loads: shards.Loads, Troubles: shards.Troubles,
 		Warm: warmth.warm, TakenOver: warmth.takenOver, Telemetry: reporter(p, keeper, budget.Upkeep),
-		Capacity: shards.Capacity, Parts: widening.parts, Moves: widening.moves,
+		Capacity: shards.Capacity, Moves: widening.moves,
+		Expiring: func() bool { return expiring.read(shards.Expiring) || st.HasExpired() },
+		Parts: func(led map[cluster.ShardID]int64) []policy.Part {
+			return parts.read(func() []policy.Part { return widening.parts(led) })
+		},
 		Waits: func() []string { return append(bucket.Waits(), shards.Waits()...) },
 		Notices: func() []string {
 			return slices.Concat(shards.Notices(), relief.notices(), objectNotices(st), bucket.Notices())

@@ -327,12 +327,12 @@ func (h *Host) Damaged(id cluster.ShardID, err error) {
 	h.step(func(n *replica.Node) { n.Damaged(id) })
 }
 
-// Loads returns the live series of each shard that this node leads.
+// Loads returns the live series of each shard that this node leads. It waits for no shard.
 func (h *Host) Loads() map[cluster.ShardID]int64 {
 	loads := map[cluster.ShardID]int64{}
 	for _, s := range h.led() {
 		if sh := s.held.Load(); sh != nil {
-			loads[s.id] = sh.Usage().Series
+			loads[s.id] = sh.SeriesCount()
 		}
 	}
 	return loads
