@@ -31,13 +31,15 @@ const (
 	fewMetrics = 32
 	// stripsStep series take a few milliseconds to index.
 	stripsStep = 16 << 10
+	// freshStep series take as long to add to the indexes of a few keys.
+	freshStep = 4 << 10
 	// listStep series take about a turn to read a label of.
 	listStep = 512
 )
 
 // nameless has those indexes by tenant. Readers share the shard's lock, and the first after a write brings them up to date.
 type nameless struct {
-	ahead    sync.Mutex // held by buildStripsAhead; taken before Shard.mu
+	ahead    sync.Mutex // held while indexes are built in steps; taken before Shard.mu
 	build    sync.Mutex
 	byTenant map[tenant.ID]*tenantIndexes
 }
@@ -164,18 +166,60 @@ func (sh *Shard) indexesOfLocked(id tenant.ID) *tenantIndexes {
 		x = &tenantIndexes{id: id}
 		sh.nameless.byTenant[id] = x
 	}
-	if len(x.fresh) > 0 {
-		fresh := slices.DeleteFunc(x.fresh, func(slot uint32) bool { return !sh.isSeriesOf(id, slot) })
-		keys := x.keys
-		x.keys = nil // A panic must leave none that lacks series.
-		for _, k := range keys {
-			k.Add(fresh, sh.indexSource())
-		}
-		x.keys = keys
-		x.series += len(fresh)
+	sh.indexFreshLocked(x, len(x.fresh))
+	return x
+}
+
+// indexFreshLocked gives the keys up to so many of the fresh slots. It needs mu and nameless.build.
+func (sh *Shard) indexFreshLocked(x *tenantIndexes, most int) {
+	n := min(most, len(x.fresh))
+	if n == 0 {
+		return
+	}
+	slots := slices.DeleteFunc(x.fresh[:n], func(slot uint32) bool { return !sh.isSeriesOf(x.id, slot) })
+	keys := x.keys
+	x.keys = nil // A panic must leave none that lacks series.
+	for _, k := range keys {
+		k.Add(slots, sh.indexSource())
+	}
+	x.keys = keys
+	x.series += len(slots)
+	x.fresh = x.fresh[n:]
+	if len(x.fresh) == 0 {
 		x.fresh = nil
 	}
-	return x
+}
+
+// lagsLocked reports whether a tenant's keys lack over a step of series, as after a sender's backlog, and then leaves those to ts.
+// It needs mu and nameless.build.
+func (sh *Shard) lagsLocked(id tenant.ID, ts *index.Trials) bool {
+	x := sh.nameless.byTenant[id]
+	if x == nil || len(x.fresh) <= freshStep || !ts.MayPostpone() {
+		return false
+	}
+	ts.Postpone(func() {
+		sh.nameless.ahead.Lock()
+		defer sh.nameless.ahead.Unlock()
+		sh.indexFreshAhead(id, ts.Reading)
+	})
+	return true
+}
+
+// indexFreshAhead indexes the slots that are fresh by now, in steps that reading runs under mu. It needs nameless.ahead.
+func (sh *Shard) indexFreshAhead(id tenant.ID, reading func(func())) {
+	for left := math.MaxInt; left > 0; {
+		reading(func() {
+			sh.nameless.build.Lock()
+			defer sh.nameless.build.Unlock()
+			x := sh.nameless.byTenant[id]
+			if x == nil {
+				left = 0
+				return
+			}
+			left = min(left, len(x.fresh)) - freshStep
+			sh.indexFreshLocked(x, freshStep)
+		})
+	}
 }
 
 // isSeriesOf reports whether a slot, which may have been given away, has a series of a tenant.
@@ -220,6 +264,7 @@ func (sh *Shard) buildStripsAhead(id tenant.ID, key index.Key) {
 	sh.nameless.ahead.Lock()
 	defer sh.nameless.ahead.Unlock()
 	withIndexes := func(f func(*tenantIndexes)) {
+		sh.indexFreshAhead(id, sh.reading)
 		sh.reading(func() {
 			sh.nameless.build.Lock()
 			defer sh.nameless.build.Unlock()
@@ -290,6 +335,9 @@ func (sh *Shard) narrowIndex(id tenant.ID, ms []*labels.Matcher, ts *index.Trial
 func (sh *Shard) narrowStrips(id tenant.ID, ms []*labels.Matcher, ts *index.Trials) (best []head.StripID, ok bool) {
 	sh.nameless.build.Lock()
 	defer sh.nameless.build.Unlock()
+	if sh.lagsLocked(id, ts) {
+		return nil, false
+	}
 	x := sh.indexesOfLocked(id)
 	var indexed, others []*labels.Matcher
 	for _, m := range ms {
@@ -339,6 +387,9 @@ func (sh *Shard) listTenant(l *Listing, id tenant.ID, wanted func(slot uint32) b
 	strips := func() *index.Strips {
 		sh.nameless.build.Lock()
 		defer sh.nameless.build.Unlock()
+		if sh.lagsLocked(id, &l.trials) {
+			return nil
+		}
 		return sh.stripsByLocked(sh.indexesOfLocked(id), l.key, &l.trials)
 	}()
 	if strips == nil {
