@@ -43,3 +43,31 @@ A page's directory is one more load, and applying at full load measured 8% more.
 - At full size, in the first minute of queries after a cold start, entries waited 120 to 440 ms for readers a dozen times. **No long holder was found,** and 5 million series on four cores did not show it.
   In that run's rollout, nearly half of the writers' waits ended with a reader that only looks at the position, the floor or the moves. So the likely cause is that readers who queued behind one entry hold the lock while they wait
   for a core, and the next entry waits for them. Reading those three with no lock should halve that, and was not tried. Another suspect is the index that a selector with no name builds for a single read, of up to one strip for 32 series.
+
+## At a billion series
+
+On 60 nodes all writes stopped for a minute, 105 s after queries began. Tasks on the shards of a service mesh's histogram waited 1 to 20 s for the lock. Nodes were then dropped from all their shards, and some were marked down.
+**No dump caught that stall, and one machine did not reproduce it.** With 5 and with 34 million such series and 400 clients, no task took over 150 ms. So its cause is inferred, and the fixes have not run at full size.
+
+| clue | what it suggests |
+|---|---|
+| The waits are sums over a task's entries, as in 12 s for 20 entries and 7.5 s for 31. Most come to 0.1 to 1 s an entry | No one reader held the lock for 20 s. Each entry waited for all the readers that had queued behind the one before |
+| In 21 s one node's reads spent 1,150 s in their turns, while the process used 63 s of CPU | Over 50 readers were blocked at once. The scheduler replaces a worker that is stuck, so nothing bounded the queue |
+| On one machine, 75% of a node's CPU under those queries went to `selectMany` | A query of one service tested every row of the metric |
+
+| fault | fix | measured |
+|---|---|---|
+| A strip that spans two peers has the workload's name in its variants. The index knew only the first and the last row of each pattern, and a service's pods are born far apart, so a narrow matcher seemed wide | Each pattern has a chain of its rows, at 8 bytes for each row that has variants | One service of 170,000, in four million series: 53 / 56 / 57 ms before, and 1.9 / 2.4 / 2.3 µs after (`BenchmarkSelectingOneServiceOfAMesh`). With a thousand services, which share more patterns, it had cost only 2.5 ms |
+| Any number of selections got the lock together | A shard admits one for each core, and the others wait outside its lock | Counted by a test, and not timed |
+| The first selector with no name after many new series added them all to every label's index. When queries began again later, 12 of 17 dumps of a waiting writer showed this | Steps of 4,096 series | Likewise |
+| The heartbeat's report took the lock of each shard that the node leads, as three dumps showed | Loads come from the headline. The largest metrics and the oldest sample are waited for 100 ms each, and then the last result is sent | Likewise |
+
+**Wrong guesses.** We suspected the warm-up of new summaries, which gained under half a second on the node above, and the building of columns, which was in steps already. And the first benchmark assumed strips of 32 lanes, so it selected nothing.
+
+**Still open.**
+
+- A shard whose task gets no further for 3 s makes its node ask to be left out of every view. Being unfit is said of a node, so the cure is a new field in the protocol.
+- A primary takes the lock anew for each entry, so a task of 30 entries waits for readers 30 times.
+- Until a shard's summaries have first been warm, the report takes their feeds' locks, and a feed holds its own while it waits for the shard's.
+- Ten dumps during a backlog showed an entry reading files under the lock, to compare late samples with the stored ones. In 16 dumps, entries held their shard's lock while they waited for the node's one lock on counts of series.
+- Four dumps showed a list of a label's values going through all of a metric's values under the lock.
