@@ -81,21 +81,49 @@ The run ended eight minutes after the nodes were back, and not ten.
 | its nodes start, with 49 and 55 million series | 56 s | 11 s | 45 and 56 s | | 2.2 and 2.6 GB of log took 35 and 43 s, and saved summaries 9 and 13 |
 | they rejoin | senders fell up to 18 s behind, on and off for four minutes; a panel's p99 reached 0.65 s | 0 | | | One was dropped from some shards six times, and then 49 shards moved to the other. [The cause](rejoining.md) was traced later |
 
-## What stands in the way
-
-| must | best on separate machines | what the measurements blame |
-|---|---|---|
-| 18 cores | 23 | Writes take 14. A sample touches five or six cache lines on each copy, an entry costs 7 µs, and checkpoints and merges take a quarter to a third of the nodes' share |
-| 120 GB resident | 124, and about 150 at the peak | Mapped files add 31 to 50 GB to the 91 to 99 that are anonymous. What reads them was not measured |
-| a panel's p99 of 40 ms | 55 | Most of a wait lies between machines, whose cores other guests share. That has not been told apart from Tidemark's own delays |
-| a write's p99 of 100 ms | 160 | A request waits for every shard, and a node's batch for its slowest. Growing arrays and copying for a checkpoint still hold a shard's lock |
-| senders 10 s behind after a zone's loss | 18 | A node rejoins before it can keep up, and catching up is outside the scheduler |
-| a first scrape at full speed | ten times the limit | The machines are a third to half idle. The next step is to let each shard's entries go on without the rest of their batch |
-
 ## The fourth question
 
 A node's shards no longer wait for each other, a checkpoint copies in pieces, and a read is confirmed in the same round trip. On nine nodes, what are the locks, the garbage and the cores spent on now?
 
+The build is that of "split: read only the labels that a join needs of its info side", or minutes later. The seed was new, 3307. **The history was 20 minutes and not an hour, and four minutes were timed, with no fault.**
+Other guests took up to 31% of a machine. No query of 480,000 failed, and none of 454 checked answers differed.
+
+| phase | took | limit | half, 90%, all | the nodes' machines, until 90% | why the last was last |
+|---|---|---|---|---|---|
+| define 100 million series, with 20 minutes of samples | 152 s | 18 s | half of the series at 87 s, 90% at 135 s; the senders ended 6 s apart | 41% computing, up to 44% taken by other guests, disk 14%, 26 MB/s sent | Every request waits for the machine that loses most to other guests |
+| live writes alone | **12.2 cores**: 9.0 and 3.2; 17 bytes a sample between members | 1.1 cores | | 15% computing, disk 10% | |
+| with 2,000 queries a second | **17.0 cores, 99 GB** at the peak, mapped files included | 2 cores, 25 GB | a panel: 12 and 16 ms on the two senders, and 72 and 90 at p99. A rule's p99: 56 and 71. A write: 61 and 68, and 690 and 780 at p99 | 20% computing, disk 11% | Of a slow panel's 90 ms, 75 lay between machines and 7 were work on a node. Two single syncs of 1.3 and 2 s set the writes' p99 |
+
+Applying samples was 49% of the nodes' CPU for ingest, and checkpoints 5%. **Wrong guess:** we expected locks to explain the panels' tail. All nodes together waited for locks for 12 s in 180.
+
 ## The fifth question
 
 At five times the queries, with a rollout and a backlog, does the estate on six machines lose a zone and take it back with no failed query, and with senders under 10 s behind?
+
+The build is that of "docs: describe the budget of memory, and the larger series limit", or minutes later, with five gateways, three senders, seed 6113 and 20 minutes of history. The load was
+`--queries 600000 --rollout --backlog 2m`. Two minutes into the timed part one zone was killed, and it started again a minute later. The build had a bug that left some repeated wide reads waiting until their timeout.
+None of 488 checked answers differed. We gave the machines back before we saw that the senders' reports had been too large to fetch, so waits by the minute are the gateways' own.
+
+| phase | took | limit | half, 90%, all | the nodes' machines, until 90% | why the last was last |
+|---|---|---|---|---|---|
+| define 100 million series, with 20 minutes of samples | **107 s** | 27 s | half of the series at 48 s, 90% at 92 s; the senders ended 3 s apart | 55 to 87% computing, disk 13%, 55 MB/s sent; other guests took under 7% | One node had a tenth more series and slower cores, and was 87% busy |
+| live writes alone | **9.7 cores**: 6.8 and 2.8; 17 bytes a sample | 1.1 cores | a write in the gateway: 43 ms, and 120 at p99 | 17% computing, disk 9% | The tick, and then the slowest of six syncs, whose p99 was 14 ms |
+| with 10,000 queries a second, and a third of the senders silent | 31 cores: 19.4 and 11.8 | about 5 | in the gateway, an instant: 3.8 ms, and 29 at p99. A range: 6.1 and 46 | 50% computing, disk 9% | |
+| the rollout and the backlog begin | nodes went to 5 or 6 cores each, and 3% of queries were refused | | a range's p99: 4 s, and then 14 | | [Reads that waited for a lock held their turns](the-peak.md) |
+| a zone is lost and returns | **12 to 15% of all queries of the 13 minutes failed, and senders fell 190 s behind** | none | its nodes of 55 million series started in 20 and 25 s, and all shards were whole 65 s after the start | | The survivors were three quarters busy before the fault, so this was overload. Writes got 2 million samples a second of 3.4 |
+
+**This was a harder test than we meant.** The nodes were half busy before the rollout and the backlog, and not with them. So it does not show whether a half-busy cluster survives the loss of a zone.
+
+**The machines' own waits.** Beside the load, a program that only echoes 200 bytes ran between the same machines. One hop took 2 to 10 ms at the median, and 9 to 41 at p99. A panel makes two hops, and waits for the slowest of three nodes.
+
+## What stands in the way
+
+| must | best on separate machines | what the measurements blame |
+|---|---|---|
+| 18 cores; 120 GB | 17.0; 99, with 20 minutes of history | Met in one run of four minutes. An hour of history and ten minutes have not been run on these builds |
+| 6 cores for ingest | 9.7 | A gateway takes 830 ns a sample, of which decompressing and hashing 490 bytes of labels are a third. A copy takes 670 ns, half of it in applying |
+| 12 bytes a sample | 17 | A key takes 4 bytes on the first hop. [Ideal coding gives 12.8](gateway-path.md) |
+| a panel's p99 of 40 ms, a rule's of 30 | 72 and 56 at the senders | A bare echo's p99 is 9 to 41 ms for each hop on these machines. Asking a second copy early might hide that, and was not tried |
+| a write's p99 of 100 ms | 120 in the gateway | A request waits for all nodes' syncs, so one slow disk anywhere sets it |
+| no failed query when a zone is lost at the peak | not shown | The one run was overloaded before its fault. The changes since are in [the peak](the-peak.md), and have not run at full size |
+| a first scrape at full speed | four times the limit | On quiet machines the nodes' cores. On others, the machine that loses most to other guests |
