@@ -1,6 +1,6 @@
 # A billion series, on paper
 
-Ten estates are a billion series of a million pods, on 60 to 90 nodes of 26 GiB. **Nothing here ran at that size.** The bounds are arithmetic, and some were then checked
+Ten estates are a billion series of a million pods, on 60 to 90 nodes of 26 GiB. **This was written before [the real runs](a-billion.md).** The bounds are arithmetic, and some were then checked
 by a model or a benchmark. The benchmarks ran on one core of a machine with a load of 70, so they are slow if anything.
 
 | part | the bound, by arithmetic | checked | done |
