@@ -100,3 +100,22 @@ The method and the kind of machine are those above, with the new seed 5521 and t
 - The history again loaded sooner, which left a younger cluster with fewer samples. That may account for the smaller memory.
 - Changes after that commit are not timed.
 - [Shorter runs of a later build](gateway-path.md#full-load-is-still-dearer-than-on-050) still take more cores than 0.5.0.
+
+## After the path of a sample was rebuilt
+
+The build is "journal: record what held writes at the peak", against 0.5.0, alternately on a machine that ran nothing else. The seed was new, 9043. **The runs were shorter than those above:** two minutes of history, 110 s of warm-up and 60 s timed.
+Nothing failed, and no answer differed.
+
+| each run, in order | 0.5.0 | this build |
+|---|---|---|
+| cores | 6.57, 6.37, 6.68 | **7.40, 7.45, 7.16** |
+| of the gateway | 1.66, 1.62, 1.67 | 1.95, 1.95, 1.90 |
+| of the nodes | 4.89, 4.73, 4.99 | 5.42, 5.48, 5.24 |
+| panel p50, ms | 5.6, 5.4, 5.6 | 5.0, 4.9, 4.8 |
+| panel p99 | 24.1, 24.8, 25.1 | 23.9, 23.4, 22.9 |
+| the slowest of 62 first loads | 105, 84, 92 | 82, 146, 82 |
+| write p99 | 67.8, 67.1, 69.2 | 74.2, 72.7, 69.9 |
+| peak resident GB | 26.6, 26.3, 25.8 | 23.9, 23.7, 23.5 |
+| loading the history, s | 60, 52, 43 | 23, 23, 24 |
+
+**It still takes 13% more cores.** Most of that is [keys](gateway-path.md), where 0.5.0's table holds all 12 million series. The history loaded sooner, so this build held a sixth fewer of its samples, which may flatter its memory and its queries.
