@@ -118,4 +118,4 @@ Nothing failed, and no answer differed.
 | peak resident GB | 26.6, 26.3, 25.8 | 23.9, 23.7, 23.5 |
 | loading the history, s | 60, 52, 43 | 23, 23, 24 |
 
-**It still takes 13% more cores.** Most of that is [keys](gateway-path.md), where 0.5.0's table holds all 12 million series. The history loaded sooner, so this build held a sixth fewer of its samples, which may flatter its memory and its queries.
+**It still takes 13% more cores.** Most of that is [in the writes](gateway-path.md): keys explain a part, and the rest was not traced. The history loaded sooner, so this build held a sixth fewer of its samples, which may flatter its memory and its queries.
