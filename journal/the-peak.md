@@ -59,3 +59,10 @@ In the first row it was the gateway that refused, and not the nodes. The backlog
 | Half of the cores may be too few | Then nothing makes the backlog shrink. The next step is to refuse queries by the writes' wait |
 | The series limit and the dictionary of labels each have one lock for the node, taken under a shard's | A shard could leave its changes for the holder to count. Not tried |
 | A request took two rounds' time in the seventh minute | 665 of 1,084 requests a second were repeated then, from 189 of 1,120 two minutes earlier. Why was not traced |
+
+## Two questions for separate machines
+
+The one run at full size was overloaded before its fault, and the three rules came after it. So each of these gets a cluster of its own, with six nodes and ten minutes of watching after the fault.
+
+1. With queries raised until the nodes are half busy, does a zone leave and return with no failed query, a panel p99 within three times the normal one, and senders under 10 s behind?
+2. Does that hold at the estate's own peak: 170,000 queries a minute, a rollout, and a third of the senders catching up?

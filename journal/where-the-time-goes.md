@@ -127,3 +127,7 @@ None of 488 checked answers differed. We gave the machines back before we saw th
 | a write's p99 of 100 ms | 120 in the gateway | A request waits for all nodes' syncs, so one slow disk anywhere sets it |
 | no failed query when a zone is lost at the peak | not shown | The one run was overloaded before its fault. The changes since are in [the peak](the-peak.md), and have not run at full size |
 | a first scrape at full speed | four times the limit | On quiet machines the nodes' cores. On others, the machine that loses most to other guests |
+
+## The sixth question
+
+The estate met its budget of cores and memory in a run with 20 minutes of history and four timed. Does it on nine nodes with an hour of history, for ten minutes?
