@@ -69,7 +69,7 @@ func Decommission(now time.Time, req controlapi.Remove) Edit {
 			m.Departed = remember(m.Departed, id)
 			return nil
 		case !known || mb.Role == cluster.Controller:
-			return fault.Invalid("there is no node or gateway %q", id)
+			return fault.Invalid("there is no node or gateway %q; `tidemark status` shows each member's id", id)
 		case mb.Role == cluster.Gateway:
 			return l.removeGateway(m, id)
 		case req.Gone && m.Live(id):
