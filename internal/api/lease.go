@@ -7,7 +7,12 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
-// leaseOf returns nil unless the write is from a load that holds a lease.
+// A load is a restore or an import. A load whose samples name no replica holds a lease while it chooses which replica's stream
+// they join, and sends its name in the URL as "holder". If one of its writes landed after the lease had passed to another load,
+// the scrapes of two Prometheus replicas could end in one stream and both count.
+
+// leaseOf returns the lease that package route must confirm before it sends the write to the nodes. It returns nil for a
+// live write, and for a load that holds no lease.
 func (s *Server) leaseOf(r *http.Request, from route.Origin) *route.Lease {
 	if !from.History || s.cfg.ConfirmLease == nil {
 		return nil

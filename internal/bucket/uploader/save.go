@@ -16,6 +16,21 @@ import (
 	"harborline.example/tidemark/internal/store/remote"
 )
 
+// This file decides when a primary saves its shard, and does the save, so that a restore finds a recent checkpoint with all of
+// its objects. A save reads the head, collects garbage, takes a snapshot of the last checkpoint, and appends a manifest.
+//
+//   - The head is the shard's newest manifest in the bucket. A manifest names the objects of one checkpoint.
+//   - A spare is a second copy of a manifest, so that one damaged object does not lose the shard.
+//   - A mark says that the log up to a position has every write that was acknowledged before a time. The primary notes marks
+//     as it goes, and they give a checkpoint its Through: the time up to which it is complete.
+//   - A sync is `tidemark bucket sync`. It sets progress.wanted to a mark, and is owed a save and a check of the head's
+//     objects until progress.checked equals that mark.
+//   - A head awaits (Manifest.Awaits) other shards while a widened metric may not be saved on all of its new shards.
+//     A further manifest settles it.
+//   - An object is unusable if the bucket has lost or damaged it. The next save uploads it again if it can.
+//   - To offload is to drop old files from the node's disk once the bucket has them. Every replica does that, by the
+//     inventory, which is the head's list of the shard's files.
+
 const (
 	defaultKeepFor = 24 * time.Hour
 	// Garbage is collected, and the head's objects are counted, this many times in Config.KeepFor.
@@ -48,7 +63,8 @@ func (j job) dueWork(leads bool) func(context.Context) {
 	return nil
 }
 
-// saveDue lets saves follow the checkpoints that the shard takes anyway.
+// saveDue reports whether to save now. Saves follow the checkpoints that the shard takes anyway, unless a sync waits, the goal
+// is urgent, or the last save failed or is not settled.
 func (j job) saveDue() bool {
 	p := j.progress()
 	if len(p.marks) == 0 {
@@ -68,7 +84,8 @@ func (j job) saveDue() bool {
 
 func (j job) writesSpares() bool { return j.m.Level() >= level.Grown }
 
-// goal returns a mark that must be saved without waiting for the next checkpoint, if there is one.
+// goal returns the latest mark. It is urgent if it must be saved without waiting for the next checkpoint: the bucket has no
+// head, the head is overdue or lacks a widening, or needsCheckpoint says so.
 func (j job) goal(p *progress) (_ controlapi.Mark, urgent bool) {
 	now := p.lastMark()
 	if !p.hasHead() {
@@ -80,6 +97,7 @@ func (j job) goal(p *progress) (_ controlapi.Mark, urgent bool) {
 	return now, overdue || hasMoved || p.needsCheckpoint(j.copy.Durable())
 }
 
+// runSave saves once, and backs off if that failed or left work that an immediate retry could not finish.
 func (j job) runSave(ctx context.Context) {
 	err := j.saveAndCheck(ctx)
 	j.u.locked(func() { j.shard.err, j.shard.remounted = err, false })
@@ -98,7 +116,8 @@ func (j job) runSave(ctx context.Context) {
 	}
 }
 
-// saveAndCheck saves the shard, and does what else a sync waits for.
+// saveAndCheck saves the shard. If a sync waits, it also lists the head's objects and, after a change of bucket, reads them back.
+// Only then does the sync count as checked.
 func (j job) saveAndCheck(ctx context.Context) error {
 	p := j.progress()
 	isAsked := p.checked != p.wanted
@@ -118,7 +137,8 @@ func (j job) saveAndCheck(ctx context.Context) error {
 	return err
 }
 
-// save calls review with the head that it is about to follow. For a sync it reads both copies of that head.
+// save appends a manifest for the shard's last checkpoint, unless that would repeat the head. It first calls review with the head.
+// For a sync it reads the head's spare too, so that a damaged copy is replaced.
 func (j job) save(ctx context.Context, forSync bool, review func(chain.Head)) error {
 	downloads, endDownloads := context.WithCancel(ctx)
 	defer endDownloads()
@@ -210,6 +230,8 @@ func (j job) snapshot(previous *remote.Inventory) (*remote.Snapshot, error) {
 	return snapshot, err
 }
 
+// draft describes the manifest for a snapshot. An object's bytes come from the node's disk or, for a file that has been
+// offloaded, from a bucket that the cluster used before.
 func (j job) draft(ctx context.Context, s *remote.Snapshot) chain.Draft {
 	p := j.progress()
 	d := chain.Draft{Checkpoint: movesOf(s.Moves()).Checkpoint, Cluster: j.m.Cluster, Lost: p.unusable(), Spare: j.writesSpares()}
@@ -253,7 +275,7 @@ func (j job) draft(ctx context.Context, s *remote.Snapshot) chain.Draft {
 }
 
 // collect deletes garbage if that is due, and notes which objects the bucket has lost. A failure must not hold up the save.
-// It returns only that of the listing.
+// It returns an error only if the bucket could not be listed.
 func (j job) collect(ctx context.Context, head chain.Head, isAsked bool) (listed bool, _ error) {
 	isDue := isAsked || time.Now().After(j.shard.collectAt)
 	if !isDue || !isOwn(head.Manifest, j.m) {

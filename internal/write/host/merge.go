@@ -9,6 +9,13 @@ import (
 
 // An entry costs each replica as much as tens of samples. So the floats that the gateways of one tick have for a shard become
 // one entry, and a node's entries do not grow with the number of gateways.
+//
+// A call is one gateway's frame, and a pending is that call's write to one shard. merge links the writes of a shard into a
+// chain and encodes their floats as one entry. Once the store has applied the entry, shareResult tells each write which of
+// its own samples were rejected.
+//
+// A write's fence is the shard's last deletion that its gateway knew of. The store ignores an entry with an older fence, so that
+// a delayed write cannot bring deleted samples back. An entry has one fence, so only writes with the same fence share one.
 
 // A merger keeps its memory for the next tick.
 type merger struct {
@@ -26,7 +33,9 @@ type chain struct {
 	data  []byte
 }
 
-// mayMerge reports whether an entry of floats needs no more vetting than it gets with the others of its chain.
+// mayMerge reports whether a write of floats may share an entry. It may not if it could need a refusal of its own: the node
+// lacks the shard, the log or the shard's disks are full (cramped), the write has a deadline (a ticket), or a deletion has
+// come since its fence.
 func (h *Host) mayMerge(e batch.Entry, logFull bool) bool {
 	sh := h.Held(e.Shard)
 	if sh == nil || logFull || e.Ticket != 0 || h.cramped(e.Shard) {
@@ -36,7 +45,9 @@ func (h *Host) mayMerge(e batch.Entry, logFull bool) bool {
 	return isCurrent
 }
 
-// merge returns the entries of the calls' writes that are still floats, and the adoptions to log before those.
+// merge returns one chain, with its encoded entry, for each group of writes that mayMerge let through. Each entry carries its
+// fence, and any evidence that spares the replicas a read of the bucket. The adoptions are entries that tell a shard of a
+// metric's widening that it lacks, as after accept-loss. They must be logged before the chains.
 // The chains last until the merger is used again.
 func (h *Host) merge(m *merger, calls []*call) (_ []chain, adoptions batch.Frame) {
 	m.link(calls)
@@ -64,6 +75,7 @@ func (h *Host) merge(m *merger, calls []*call) (_ []chain, adoptions batch.Frame
 	return m.chains, adoptions
 }
 
+// link groups the calls' writes into chains. A shard's chain ends where the fence changes.
 func (m *merger) link(calls []*call) {
 	m.chains = m.chains[:0]
 	for _, c := range calls {
@@ -83,7 +95,8 @@ func (m *merger) link(calls []*call) {
 	}
 }
 
-// encode sets m.entry to a chain's floats, and lets go of those.
+// encode sets m.entry to a chain's floats, and lets go of those. A scrape has one sample of each series, which suits the Packer.
+// If the first two samples are of one series, the chain is taken for history, which the Builder encodes in less room.
 func (m *merger) encode(first *pending) {
 	isHistory := len(first.floats) > 1 && first.floats[0].Ref == first.floats[1].Ref
 	m.builder.Reset()
@@ -103,7 +116,8 @@ func (m *merger) encode(first *pending) {
 	}
 }
 
-// shareResult gives each write of a chain its part of what the first has got from the store.
+// shareResult divides the store's result for a whole entry, which the chain's first write holds, among the chain's writes.
+// Each gets the rejects among its own samples, counted from its own first sample.
 func shareResult(first *pending) {
 	all, from := first.result, 0
 	for w := first; w != nil; w = w.next {

@@ -13,31 +13,41 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
-// A chain is a leaf in the making: a selector, perhaps under a window function, then pointwise operations.
+// This file finds how much of an expression a shard can evaluate for each series alone. In sum(abs(rate(x[5m])) * 8), that is
+// all below the sum. The functions build a chain from the selector outwards, and return false where a shard could give another
+// value, error or warning than Prometheus' engine. The caller then leaves that operation to the gateway, and tries its operands.
+//
+// Their parameter "in" is the enclosing subquery or step-invariant expression, or nil at the top of the query.
+
+// A chain is a leaf in the making: a selector, perhaps under a window function such as rate, then pointwise operations such as
+// abs or "* 8". Leaf.Series is its PromQL text so far, with leaf.Placeholder for the selector.
 type chain struct {
 	leaf.Leaf
-	rests  bool // as in Part
-	offset int64
-	at     *int64
+	rests  bool   // it is a sum that the gateway adds up further, so it must not be rounded yet; see Part.Rests
+	offset int64  // the selector's offset, in milliseconds
+	at     *int64 // the time of the selector's @, or nil
 
-	cautious  bool // series of one metric may collide too
+	cautious  bool // the Mode allows for series of one metric that differ only in __type__ or __unit__
 	pointwise bool // it has a pointwise operation
 	filtered  bool // the outermost one is a comparison that drops samples
 	nested    bool // its window is a subquery
-	assumed   bool // it is right only if the shards raise no note
+	assumed   bool // it is right only if the shards raise no warning or info, which Query.Holds checks afterwards
 	infix     bool // Series needs parentheses to be an operand
 
-	// countsOnly is set for a rate for which the engine reads no buckets. It then misses a fall of a gauge histogram that
-	// only buckets show, and the shards do not.
+	// countsOnly is set for a rate for which the engine reads no buckets, as in histogram_count(rate(h[5m])). The engine then
+	// misses a fall of a gauge histogram that only buckets show, while the shards see that fall.
 	countsOnly bool
-	// marked is set if the engine may warn of counter resets in it. Nothing that could hide a histogram may go into the same leaf.
+	// marked is set if the engine may warn of conflicting counter resets among the selector's histograms, as in
+	// histogram_count(sum(h)). The gateway must see that there are histograms, so no function that drops them may join the leaf.
 	marked bool
-	// inGaps, if set, runs the subquery between its windows too.
+	// inGaps, if set, is a second leaf that runs the subquery between its windows, as when [5m:1m] is asked for every hour.
+	// No value depends on those times, but the engine evaluates them and may raise a warning there.
 	inGaps *Part
 }
 
 // mayCollide reports whether series of different metrics can have lost their names. The engine refuses such series if
-// they meet at a step, so nothing that could hide one of them may go into the same leaf.
+// they meet at a step, so nothing that could hide one of them may go into the same leaf. For example, rate({job="a"}[5m]) can
+// collide, and a "> 0" on the shards could drop one of the two series and so the error.
 func (c *chain) mayCollide() bool {
 	return (c.DropName && c.cautious) || (c.DropName && !slices.ContainsFunc(c.Matchers, func(m *labels.Matcher) bool {
 		return m.Name == model.MetricNameLabel && (m.Type == labels.MatchEqual || (m.Type == labels.MatchRegexp && len(m.SetMatches()) == 1))
@@ -51,7 +61,8 @@ func (c *chain) operand() string {
 	return c.Series
 }
 
-// perSeries returns e as a chain, if each of its output series comes from one stored series alone.
+// perSeries returns e as a chain, if each of its output series comes from one stored series alone. If e cannot be a leaf
+// by itself, it notes that in noLeaf, which saves leafAt from building the same chain again.
 func (s *splitter) perSeries(e parser.Expr, in *scope) (chain, bool) {
 	ch, ok := s.chainOf(e, in)
 	if !ok || !ch.mayBeLeaf() {
@@ -91,6 +102,7 @@ func (s *splitter) under(e parser.Expr, in *scope) (chain, bool) {
 	return ch, ok && !ch.mayCollide()
 }
 
+// selector begins a chain. It returns false where the gateway needs the raw samples.
 func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) {
 	ch := chain{
 		Leaf:     leaf.Leaf{Matchers: vs.LabelMatchers, Series: leaf.Placeholder, Reach: s.lookback},
@@ -106,10 +118,12 @@ func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) 
 	if s.q.times.OnlySamples {
 		return ch, false
 	}
+	// A leaf can stand for an @ only where the engine evaluates the selector once, outside any subquery with an offset or @.
 	pinsOneTime := in != nil && in.once && !in.shifted()
 	return ch, !vs.Anchored && !vs.Smoothed && (vs.Timestamp == nil || pinsOneTime)
 }
 
+// withConstant returns the chain of an operation with a constant on one side, such as "x * 8" or "0 < x".
 func (s *splitter) withConstant(n *parser.BinaryExpr, in *scope) (chain, bool) {
 	operand := n.LHS
 	c, onRight := Constant(n.RHS)
