@@ -54,9 +54,33 @@ Both took a look-up for each sample. A run now asks once whether its series has 
   one of long series, so on 32 cores the window stayed small: 10.5, 14.6 and 15.1 million a second on 7 to 9 cores, and no more with six nodes. Named replicas, which cost more, ran faster (17.8), which gave it away.
   Now the mean of a round is compared with that of a probe at a quarter of the window.
 - **I took resuming for cheap once the ledger was there.** A run that was killed resumed in 100 s what it had stored in 4. Every series of its last two seconds was in the cluster and not in the ledger,
-  and each took a query to compare. A group is now announced before its first write, and of such a group only a sample is compared. That left 51 s, since a comparison reaches 20 minutes back, so the next group is sampled too.
+  and each took a query to compare. I announced each group before its first write, and compared only a sample of it. That left 51 s, since a comparison reaches 20 minutes back, so I sampled the next group too. That [was wrong](#a-ledger-must-prove-itself).
 - **I first told readers only of a run's ends.** That is enough for right answers, but the store's twin test demands equal change lists. `AlikeUntil` keeps them equal at no cost.
 - A block that is marked for deletion was passed over if any other named its sources. Each of Mimir's split shards names them all, so half of the series could be lost. Coverage now goes by shard.
+
+## A ledger must prove itself
+
+At first a ledger counted unless something had removed it. Review found three ways in which that failed, and mending them showed a fourth.
+
+| case | effect |
+|---|---|
+| A deletion could not reach shard 0, which has the ledgers, within a second | the next run passed over the deleted samples, and exited with 0 |
+| `accept-loss` removed nothing. Even if shard 0 had lost the ledger, a gateway's copy put it back | likewise |
+| A slice was half written when a deletion removed the ledger | the command listed it in the next one |
+| A run that resumed compared only a sample of its series | it missed another replica in the others, and both counted |
+
+Now a ledger has a **mark**: the position of each of the tenant's shards, taken after the slices that it lists. It counts only while the shards say that nothing has been deleted since, and that their logs still have
+those positions. The repair of rules asks just that, so the nodes needed no change, and the deletion's hook is gone. Each save moves the mark on, and if that fails the test, the slices in progress are not listed either.
+
+| option | verdict |
+|---|---|
+| a deletion waits for shard 0, and `accept-loss` removes ledgers too | Not built. Each new way to lose a sample would need its own hook, and a crash between the two steps remains |
+| the positions alone | Not built. A loss may take only entries after the mark, or an object of the bucket. So a mark also fails if the map has given up an epoch at or after it |
+| a ledger ends with any new epoch | Not built. It is simpler, but a node's restart is the usual reason to resume |
+| count each slice's samples in the cluster | Not built. That reads all that resuming saves |
+
+A run with no replica's name now compares every slice that is not listed. It has its stream already and looks only for rivals, which lie within its own times. So it does not reach 20 minutes back, and the next group
+costs no query for each series. The slices that were in progress do again, so the run above that took 100 s is slow again. It was not timed anew. Naming the replica avoids that.
 
 ## On 32 cores
 

@@ -139,7 +139,7 @@ func dimensionsByRoute() []routeDimensions {
 		{` /(-/|metrics$|debug/pprof/|assets/|{\$})`, nil},
 		{`/v1/(features|scrape_pools|targets/metadata|status/(config|flags|runtimeinfo))$`, nil},
 		{`/v1/(metadata|targets|alerts|alertmanagers|status/(buildinfo|tsdb|rules)|plan|plan/changes|cluster|discovery|bucket|queries|tenants|tenants/costs)$`, nil},
-		{`/admin/(init|decommission|upgrade/finalize|retention|widen|accept_loss|bucket/(sync|restore)|queries/cancel|tenants|backup|backup/{part}|backup/lease/\w+|backup/ledger/{key})$`, nil},
+		{`/admin/(init|decommission|upgrade/finalize|retention|widen|accept_loss|bucket/(sync|restore)|queries/cancel|tenants|backup|backup/{part}|backup/lease/\w+|backup/ledger/{key}|backup/mark)$`, nil},
 		// Its queries are parsed as those above are. What the controller does with them is not measured.
 		{`/admin/plan/{op}$`, nil},
 	}

@@ -17,7 +17,6 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/backup"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 // countingWrites returns a client that adds up the samples that its writes store.
@@ -45,6 +44,17 @@ func manySlices(end int64) (all []promql.Series) {
 	return all
 }
 
+// failedImport runs one that must fail, and returns the path of its ledger.
+func failedImport(c rig.Client, command ...string) (ledger, stderr string) {
+	var path atomic.Value
+	_, stderr = load(watched(c, func(r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, backup.LedgerPath) {
+			path.Store(r.URL.Path)
+		}
+	}, func(*http.Response) {}), 1, command...)
+	return path.Load().(string), stderr
+}
+
 func TestAnImportResumesUnlessItsSamplesMayBeGone(t *testing.T) {
 	rig.Parallel(t)
 	c, end, dir := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), t.TempDir()
@@ -52,36 +62,27 @@ func TestAnImportResumesUnlessItsSamplesMayBeGone(t *testing.T) {
 	last := writeBlock(t, dir, []promql.Series{rig.Series("m", end-4*minute, end, minute, one)}, nil)
 	for name, one := range map[string]struct {
 		first, again []string
-		deletes      bool
+		deletedIn    string
 		sent         int64
 	}{
-		"same":     {sent: 5},
-		"named":    {first: []string{"--label", "__replica__=a"}, again: []string{"--label", "__replica__=a"}, sent: 5},
-		"narrower": {again: []string{fmt.Sprint("--from=", (end-2*hour)/second)}, sent: 5},
-		"wider":    {first: []string{fmt.Sprint("--from=", (end-55*minute)/second)}, sent: 15},
-		"labelled": {again: []string{"--label", "site=eu"}, sent: 15},
-		"restart":  {again: []string{"--restart"}, sent: 15},
-		"deleted":  {deletes: true, sent: 15},
+		"same":      {sent: 5},
+		"named":     {first: []string{"--label", "__replica__=a"}, again: []string{"--label", "__replica__=a"}, sent: 5},
+		"narrower":  {again: []string{fmt.Sprint("--from=", (end-2*hour)/second)}, sent: 5},
+		"wider":     {first: []string{fmt.Sprint("--from=", (end-55*minute)/second)}, sent: 15},
+		"labelled":  {again: []string{"--label", "site=eu"}, sent: 15},
+		"restart":   {again: []string{"--restart"}, sent: 15},
+		"deleted":   {deletedIn: "deleted", sent: 15},
+		"bystander": {deletedIn: "another", sent: 5},
 	} {
 		command := []string{"import", dir, "--tenant", name}
 		mend := breakChunks(t, last)
-		var ledger atomic.Value
-		noteLedger := func(r *http.Request) {
-			if strings.HasPrefix(r.URL.Path, backup.LedgerPath) {
-				ledger.Store(r.URL.Path)
-			}
-		}
-		_, stderr := load(watched(c.Client, noteLedger, func(*http.Response) {}), 1, append(command, one.first...)...)
+		ledger, stderr := failedImport(c.Client, append(command, one.first...)...)
 		require.Contains(t, stderr, last)
 		mend()
-		if one.deletes {
-			require.Contains(t, c.Of(name).Get(ledger.Load().(string)).Body, "content")
-			// A deletion waits only a second for the ledger's removal, which a slow disk can outlast.
-			require.Equal(t, http.StatusNoContent, c.Of(name).Post("/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {"m"}}).Code)
-			rig.Until(t, "the ledger is removed", func() bool {
-				saved := c.Of(name).Get(ledger.Load().(string))
-				return saved.Code == http.StatusOK && !strings.Contains(saved.Body, "content")
-			})
+		if one.deletedIn != "" {
+			c.Of(one.deletedIn).Write(rig.Series(`m{live="1"}`, end, end, minute, func(int) float64 { return 1 }))
+			require.Equal(t, http.StatusNoContent, c.Of(one.deletedIn).Post("/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {"m"}}).Code)
+			require.Contains(t, c.Of(name).Get(ledger).Body, "content", "a deletion does not need shard 0 to remove it")
 		}
 		var sent atomic.Int64
 		loaded, _ := load(countingWrites(c.Client, &sent), 0, append(command, one.again...)...)
@@ -91,6 +92,38 @@ func TestAnImportResumesUnlessItsSamplesMayBeGone(t *testing.T) {
 		loaded, _ = load(c.Client, 0, append(command, one.again...)...)
 		require.Zero(t, loaded.Resumed, "an import that has finished is forgotten")
 	}
+}
+
+// The gateway writes its copy of the ledger into the emptied shard 0 again.
+func TestAnImportResumesAfterARestartAndStartsAgainAfterAnAcceptedLoss(t *testing.T) {
+	rig.Parallel(t)
+	c, end, dir := rig.Start(t, rig.Options{}), rig.Now(minute), t.TempDir()
+	writeBlock(t, dir, []promql.Series{rig.Series("m", end-59*minute, end-50*minute, minute, one)}, nil)
+	mend := breakChunks(t, writeBlock(t, dir, []promql.Series{rig.Series("m", end-4*minute, end, minute, one)}, nil))
+	command := []string{"import", dir, "--label", "__replica__=a"}
+	ledger, _ := failedImport(c.Client, command...)
+
+	c.Restart(c.Nodes...)
+	loaded, _ := load(c.Client, 1, command...)
+	require.EqualValues(t, 10, loaded.Resumed)
+
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	for _, n := range c.Nodes {
+		require.NoError(t, os.RemoveAll(n.Dir))
+		require.NoError(t, n.Start())
+	}
+	rig.Until(t, "the command names a loss", func() bool {
+		out := c.Run("accept-loss")
+		return strings.Contains(out.Out+out.Err, "add --yes")
+	})
+	rig.Until(t, "the shards go on", func() bool { c.Run("accept-loss", "--yes"); return c.Run("status").Code == 0 })
+	rig.Until(t, "the ledger is back", func() bool { return strings.Contains(c.Get(ledger).Body, "content") })
+	mend()
+	loaded, _ = load(c.Client, 0, command...)
+	require.Zero(t, loaded.Resumed)
+	require.Equal(t, []float64{15}, c.Ask(rig.Query{Expr: "count_over_time(m[2h])", End: end}).Values())
 }
 
 // The rival is only beside the first block, which the second run does not compare.
@@ -121,25 +154,22 @@ func TestAResumedImportStartsAgainIfARivalHasComeIntoItsStream(t *testing.T) {
 }
 
 // The rival has only the last of 300 series.
-func TestKnownAResumedImportMissesARivalInAFewSeries(t *testing.T) {
+func TestAResumedImportFindsARivalInOneSeries(t *testing.T) {
 	rig.Parallel(t)
 	c, end, dir := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), t.TempDir()
 	var all []promql.Series
 	for i := range 300 {
 		all = append(all, rig.Series(fmt.Sprintf(`m{i="%03d"}`, i), end-10*minute+8*second, end, minute, one))
 	}
+	writeBlock(t, dir, []promql.Series{rig.Series("earlier", end-20*minute, end-15*minute, minute, one)}, nil)
 	mend := breakChunks(t, writeBlock(t, dir, all, nil))
-	require.Equal(t, 1, c.Run("import", dir).Code)
+	ledger, _ := failedImport(c.Client, "import", dir)
+	require.Contains(t, c.Get(ledger).Body, "content")
 	mend()
 	c.Write(rig.Series(`m{i="299"}`, end-10*minute+second, end, minute, one))
-	load(c.Client, 0, "import", dir)
-	shown := c.Ask(rig.Query{Expr: `count_over_time(m{i="299"}[1h])`, End: end}).Values()
-	require.Len(t, shown, 1)
-	var broken error
-	if shown[0] > 11 {
-		broken = fmt.Errorf("10 scrapes of two replicas show as %v samples", shown[0])
-	}
-	knownbug.Open(t, "resumed-import-misses-rival", broken)
+	loaded, _ := load(c.Client, 0, "import", dir)
+	require.Equal(t, []string{"~unnamed-2"}, loaded.Streams)
+	require.Equal(t, []float64{10}, c.Ask(rig.Query{Expr: `count_over_time(m{i="299"}[1h])`, End: end}).Values())
 }
 
 // A panel has its summary and its cached result before the history comes. A node dies at the import's first write.
@@ -171,27 +201,27 @@ func TestAnImportOutlastsANodeAndShowsInSummariesAndCaches(t *testing.T) {
 	require.Equal(t, []float64{float64(count(history) + 100)}, c.Check(rig.Query{Expr: "sum(count_over_time(m[1h]))", End: end}).Values())
 }
 
-// The first run stores its first block, but does not hear so.
-func TestAResumedImportDoesNotCompareEachSeriesThatItHasWritten(t *testing.T) {
+// The second block begins a minute after the first, which the ledger lists.
+func TestAResumedImportDoesNotCompareTheSeriesOfItsStoredBlocks(t *testing.T) {
 	rig.Parallel(t)
 	c, end, dir := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), t.TempDir()
 	var all []promql.Series
+	var last string
 	for _, until := range []int64{end - 6*minute, end} {
 		for i := range 1000 {
 			all = append(all, rig.Series(fmt.Sprintf(`m{i="%d"}`, i), until-5*minute, until, minute, one))
 		}
-		writeBlock(t, dir, all[len(all)-1000:], nil)
+		last = writeBlock(t, dir, all[len(all)-1000:], nil)
 	}
-	unheard := watched(c.Client, func(*http.Request) {}, func(r *http.Response) {
-		r.Header.Del("X-Prometheus-Remote-Write-Samples-Written")
-	})
-	require.Equal(t, 1, unheard.Run("import", dir).Code)
+	mend := breakChunks(t, last)
+	load(c.Client, 1, "import", dir)
+	mend()
 	var queries atomic.Int64
 	loaded, _ := load(watched(c.Client, func(r *http.Request) {
 		if r.URL.Path == "/api/v1/query" {
 			queries.Add(1)
 		}
 	}, func(*http.Response) {}), 0, "import", dir)
-	require.Equal(t, count(all), loaded.Stored)
+	require.Equal(t, []int64{count(all), count(all) / 2}, []int64{loaded.Stored, loaded.Resumed})
 	require.Less(t, queries.Load(), int64(1000))
 }

@@ -62,9 +62,6 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 		defer intake.From(r.Context()).Probe()() // A deletion that outlives its client would take what is written afterwards.
 		s.cfg.Logger.With(s.giverOf(r)...).Warn("deleting series", "match", r.Form["match[]"], "start", r.Form.Get("start"), "end", r.Form.Get("end"))
 		err = s.cfg.Writer.DeleteAfterNotice(r.Context(), batch.Deletion{Selectors: l.Matchers, MinT: l.Start, MaxT: l.End})
-		if s.cfg.Deleted != nil {
-			s.cfg.Deleted(r.Context())
-		}
 	}
 	if err != nil {
 		return sendFailure(w, classify(err))

@@ -74,8 +74,6 @@ type Config struct {
 	WriteLimit *sched.WriteLimit
 	// ConfirmLease is route.Lease.Confirm for the lease of a load. It may be nil.
 	ConfirmLease func(ctx context.Context, holder string) error
-	// Deleted is called after each deletion, even one that has failed part of the way. It may be nil.
-	Deleted func(context.Context)
 	// Running is where queries are listed while they run. By default nobody can see it.
 	Running *running.Table
 	// Ready decides /-/ready. If it is nil, that always passes.

@@ -70,8 +70,18 @@ type depth int
 const (
 	someSeries  depth = iota // see sampledProbes
 	everyScrape              // those with equal timestamps, until one has rivals
+	everyRival               // likewise, but only those that the cluster may have within the source's own times
 	everySeries
 )
+
+// margin is how far beyond the source's times the cluster's series are looked for. No rival lies there, but all that an unfinished
+// import has stored of the previous blocks does, and each such series would take a query.
+func (d depth) margin() int64 {
+	if d == everyRival {
+		return 0
+	}
+	return probeMargin
+}
 
 // comparison is how a source's samples with no replica's name lie among the cluster's.
 type comparison struct {
@@ -106,16 +116,7 @@ func (l *loader) compare(ctx context.Context, from source, d depth) (_ *comparis
 	if err != nil || len(c.metrics) == 0 {
 		return c, err
 	}
-	begunUntil := int64(math.MinInt64)
 	return c, from(func(p part) error {
-		c.depth = d
-		if p.wasBegun {
-			begunUntil = p.span.To + probeMargin
-		}
-		// Each series that an earlier run has written at or near these times would take a query, which is far slower than importing it.
-		if begunUntil > p.span.From {
-			c.depth = someSeries
-		}
 		clear(c.compared) // Another part has other times.
 		if err := c.narrowTo(ctx, p); err != nil || len(c.metrics) == 0 {
 			return err
@@ -143,7 +144,7 @@ func (c *comparison) narrowTo(ctx context.Context, p part) (err error) {
 	if p.span == AllTime {
 		return nil
 	}
-	form := url.Values{"start": {seconds(p.span.From - probeMargin)}, "end": {seconds(p.span.To + probeMargin)}, "dedup": {"false"}}
+	form := url.Values{"start": {seconds(p.span.From - c.depth.margin())}, "end": {seconds(p.span.To + c.depth.margin())}, "dedup": {"false"}}
 	c.metrics, err = c.metricNamesOf(ctx, form)
 	c.external = labels.EmptyLabels()
 	if err != nil || len(c.metrics) == 0 || p.external.IsEmpty() {
@@ -399,8 +400,8 @@ func (p *prober) storedStreams(probes []*probe) (map[uint64][]unnamedStream, err
 		from = min(from, one.times[0])
 		to = max(to, one.times[len(one.times)-1])
 	}
-	form.Set("start", seconds(from-probeMargin))
-	form.Set("end", seconds(to+probeMargin))
+	form.Set("start", seconds(from-p.depth.margin()))
+	form.Set("end", seconds(to+p.depth.margin()))
 	var found []labels.Labels
 	err := p.ask("/api/v1/series", form, probes[0].series, &found)
 	streams := map[uint64][]unnamedStream{}

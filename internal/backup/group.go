@@ -65,8 +65,7 @@ func (g *group) part() part {
 	for _, b := range g.blocks {
 		p.span.To = max(p.span.To, b.MaxTime)
 	}
-	p.key = g.key
-	p.stored, p.resumed, p.wasBegun = g.ledger.stored(g.key)
+	p.stored, p.resumed = g.ledger.stored(g.key)
 	return p
 }
 
@@ -118,6 +117,7 @@ func (g *group) readSlice(ctx context.Context, number int, to sink) error {
 	if err != nil {
 		return err
 	}
+	list := g.ledger.begin(g.key, number)
 	labeller := newLabeller(g.extra)
 	all := tsblock.Selection{From: math.MinInt64, To: math.MaxInt64, Choose: func(own labels.Labels) (labels.Labels, bool) {
 		lset := labeller.complete(own)
@@ -128,7 +128,7 @@ func (g *group) readSlice(ctx context.Context, number int, to sink) error {
 	}
 	outcome, err := to.settle()
 	if err == nil && outcome.Stored > 0 && outcome.Rejected == 0 { // The next run must report rejections again.
-		g.ledger.add(g.key, number, outcome.Stored)
+		list(outcome.Stored)
 	}
 	return err
 }

@@ -21,6 +21,8 @@ import (
 const (
 	// LedgerPath/KEY gives a SavedLedger, and takes one by POST. The answer to that is the new Version, or 409 if the old one was another.
 	LedgerPath = "/api/v1/admin/backup/ledger"
+	// MarkPath takes a Mark by POST, which may be empty, and gives the present one.
+	MarkPath = "/api/v1/admin/backup/mark"
 
 	ledgerPeriod, ledgerTimeout = 2 * time.Second, 10 * time.Second
 )
@@ -31,19 +33,36 @@ type SavedLedger struct {
 	Content []byte `json:"content,omitempty"`
 }
 
-// ledger lists the slices of one source that the cluster has acknowledged. The cluster keeps it too, so an import resumes on any
-// machine, and never in a cluster that lacks the samples. Losing a ledger costs only time. A nil one lists nothing.
+// Mark is how far the logs of a tenant's shards have got.
+type Mark struct {
+	Logs []byte `json:"logs,omitempty"` // Only gateways read it.
+	// IsWhole says that no sample of the tenant has been deleted or lost since the mark that was sent.
+	IsWhole bool `json:"whole,omitempty"`
+}
+
+// ledger lists the slices of one source that the cluster has acknowledged. The cluster keeps it too, so an import resumes on any machine.
+//
+// A ledger counts only while the shards say that they have lost nothing since its mark. So nobody has to remove one, and it is
+// harmless if an old one comes back. Losing a ledger costs only time. A nil one lists nothing.
 type ledger struct {
 	job  *Job
 	path string // or empty, if the cluster's level has no ledgers
 
 	saving  sync.Mutex // before mu
 	version uint64     // of the cluster's; under saving
+	mark    []byte     // no listed slice had lost a sample by then; under saving
 
 	mu      sync.Mutex
 	entries ledgerEntries
 	resumed map[string]int64 // by group, the samples that earlier runs have stored
+	era     int              // counts the times that samples were found to be gone
 	isDirty bool
+}
+
+// ledgerContent is a SavedLedger's. Its mark was taken after its entries.
+type ledgerContent struct {
+	Mark    []byte          `json:"mark"`
+	Entries json.RawMessage `json:"entries"` // ledgerEntries
 }
 
 type ledgerEntries struct {
@@ -79,9 +98,14 @@ func (l *loader) openLedger(ctx context.Context, b Block, extra labels.Labels) (
 	}
 	own.version = saved.Version
 	own.isDirty = len(saved.Content) > 0
+	var content ledgerContent
 	var earlier ledgerEntries
-	if l.Restart || json.Unmarshal(saved.Content, &earlier) != nil || earlier.Span.From > l.span.From || earlier.Span.To < l.span.To {
-		return own, nil
+	isReadable := json.Unmarshal(saved.Content, &content) == nil && json.Unmarshal(content.Entries, &earlier) == nil
+	if isReadable && !l.Restart && earlier.Span.From <= l.span.From && earlier.Span.To >= l.span.To {
+		own.mark = content.Mark
+	}
+	if isWhole, err := own.advance(ctx, l.call); err != nil || !isWhole {
+		return own, err
 	}
 	own.entries.Moves = earlier.Moves
 	for key, g := range earlier.Groups {
@@ -104,6 +128,21 @@ func (l *ledger) fetch(ctx context.Context, by caller) (saved SavedLedger, _ err
 	return saved, err
 }
 
+// advance takes the present mark, and reports whether the cluster has all that it had at the last.
+func (l *ledger) advance(ctx context.Context, by caller) (isWhole bool, _ error) {
+	body, _ := json.Marshal(Mark{Logs: l.mark}) // It has nothing that could fail.
+	r, err := by(ctx, MarkPath, "application/json", body)
+	if err != nil {
+		return false, err
+	}
+	var now Mark
+	if r.err() != nil || json.Unmarshal(r.body, &now) != nil { // as from a proxy that does not pass it on
+		now = Mark{}
+	}
+	l.mark = now.Logs
+	return now.IsWhole, nil
+}
+
 func (l *ledger) reset() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -119,48 +158,47 @@ func (l *ledger) has(group string, slice int) bool {
 }
 
 // stored returns the samples of a group's listed slices, and how many of those earlier runs have stored.
-func (l *ledger) stored(group string) (stored, resumed int64, wasBegun bool) {
+func (l *ledger) stored(group string) (stored, resumed int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if g := l.entries.Groups[group]; g != nil {
 		stored = g.Stored
 	}
-	resumed, wasBegun = l.resumed[group]
-	return stored, resumed, wasBegun
+	return stored, l.resumed[group]
 }
 
-func (l *ledger) groupLocked(group string) *ledgerGroup {
-	if l.entries.Groups[group] == nil {
-		l.entries.Groups[group] = &ledgerGroup{Slices: new(big.Int)}
-		l.isDirty = true
-	}
-	return l.entries.Groups[group]
-}
-
-// announce saves that a group is about to be written.
-func (l *ledger) announce(ctx context.Context, group string) {
-	if l == nil {
-		return
-	}
-	l.mu.Lock()
-	isNew := l.entries.Groups[group] == nil
-	l.groupLocked(group)
-	l.mu.Unlock()
-	if isNew {
-		l.save(ctx)
-	}
-}
-
-func (l *ledger) add(group string, slice int, stored int64) {
+// begin comes before a slice's first write. add lists the slice, unless samples have been found to be gone meanwhile.
+func (l *ledger) begin(group string, slice int) (add func(stored int64)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	g := l.groupLocked(group)
-	g.Slices.SetBit(g.Slices, slice, 1)
-	g.Stored += stored
-	l.isDirty = true
+	era := l.era
+	return func(stored int64) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.era != era {
+			return
+		}
+		g := l.entries.Groups[group]
+		if g == nil {
+			g = &ledgerGroup{Slices: new(big.Int)}
+			l.entries.Groups[group] = g
+		}
+		g.Slices.SetBit(g.Slices, slice, 1)
+		g.Stored += stored
+		l.isDirty = true
+	}
 }
 
-// moves returns false if no group has been announced, so that any streams may be chosen.
+// dropSlices follows the news that samples are gone. It goes for the slices in progress too.
+func (l *ledger) dropSlices() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	clear(l.entries.Groups)
+	clear(l.resumed)
+	l.era++
+}
+
+// moves returns false if no slice is listed, so that any streams may be chosen.
 func (l *ledger) moves() (_ map[tenantStream]unnamedStream, hasBegun bool) {
 	if l == nil {
 		return nil, false
@@ -207,18 +245,33 @@ func (l *ledger) save(ctx context.Context) {
 	l.saving.Lock()
 	defer l.saving.Unlock()
 	l.mu.Lock()
-	content, err := json.Marshal(l.entries)
+	entries, err := json.Marshal(l.entries)
 	isDue := l.isDirty && l.path != "" && err == nil
 	l.isDirty = false
 	l.mu.Unlock()
-	if isDue && !l.put(ctx, content) {
+	if isDue && !l.markAndPut(ctx, entries) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.isDirty = true
 	}
 }
 
-// put replaces the cluster's ledger. If a deletion has removed that, the samples that this one lists may be gone, so it starts again.
+func (l *ledger) markAndPut(ctx context.Context, entries []byte) (isSaved bool) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ledgerTimeout)
+	defer cancel()
+	isWhole, err := l.advance(ctx, l.job.once)
+	if err != nil {
+		return false
+	}
+	if !isWhole {
+		l.dropSlices()
+		return false
+	}
+	content, err := json.Marshal(ledgerContent{l.mark, entries})
+	return err == nil && l.put(ctx, content)
+}
+
+// put replaces the cluster's ledger. If that has another version, the next put will.
 func (l *ledger) put(ctx context.Context, content []byte) (isSaved bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ledgerTimeout)
 	defer cancel()
@@ -233,15 +286,8 @@ func (l *ledger) put(ctx context.Context, content []byte) (isSaved bool) {
 		l.version = max(l.version, saved.Version)
 		return isSaved
 	}
-	if saved, err = l.fetch(ctx, l.job.once); err != nil {
-		return false
-	}
-	l.version = saved.Version
-	if len(saved.Content) == 0 {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		clear(l.entries.Groups)
-		clear(l.resumed)
+	if saved, err = l.fetch(ctx, l.job.once); err == nil {
+		l.version = saved.Version
 	}
 	return false
 }

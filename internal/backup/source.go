@@ -18,9 +18,6 @@ type part struct {
 	lanes    int           // that are worth having for its writes
 	// stored have been acknowledged already, and resumed are those among them of an earlier run.
 	stored, resumed int64
-	key             string // in the ledger, if there is one
-	// wasBegun says that an earlier run has compared the part, and may have written any of it.
-	wasBegun bool
 	// begin returns the filler for one pass over the samples. Those that are stored already are in it only if asked for.
 	begin func(withStored bool) filler
 }

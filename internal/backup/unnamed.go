@@ -94,7 +94,6 @@ func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bo
 		return err
 	}
 	err = from(func(p part) error {
-		l.ledger.announce(ctx, p.key)
 		return l.store(ctx, p, func(to sink) sink { return mover{to, moves, isMovable, l.cluster.ReplicaLabels} })
 	})
 	if err != nil {
@@ -121,11 +120,15 @@ func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bo
 // choose compares what is still to be stored with the cluster. An import that resumes keeps to the streams of its earlier run. If
 // another replica has come into one of those since, it starts again.
 func (l *loader) choose(ctx context.Context, from source) (*comparison, map[tenantStream]unnamedStream, error) {
-	c, err := l.compare(ctx, from, everyScrape)
+	moves, hasBegun := l.ledger.moves()
+	d := everyScrape
+	if hasBegun {
+		d = everyRival
+	}
+	c, err := l.compare(ctx, from, d)
 	if err != nil {
 		return nil, nil, err
 	}
-	moves, hasBegun := l.ledger.moves()
 	if !hasBegun {
 		moves = c.chooseStreams()
 		l.ledger.setMoves(moves)

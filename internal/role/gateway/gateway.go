@@ -98,13 +98,11 @@ func Run(ctx context.Context, cfg Config) error {
 	known.open()
 	inService := reach.newReadiness(ctx, writer, known)
 	var leases loadLeases // set before the handler serves
-	var ledgers importLedgers
-	deleted := func(ctx context.Context) { ledgers.forgetAll(ctx) }
 	confirm := func(ctx context.Context, holder string) error { return leases.confirm(ctx, holder) }
 	checkNow := func() error { return present.CheckPresent(time.Now, writer.SendersNow) }
 	handler := p.API(api.Config{
 		Now: now, CheckNow: checkNow, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: blocking, Ready: inService.ready,
-		Retention: limits.retentionOf, Deleted: deleted, Syntax: syntax, WriteLimit: writeLimit,
+		Retention: limits.retentionOf, Syntax: syntax, WriteLimit: writeLimit,
 	})
 	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
 		return unpublishedGrids(agent.Map(), writer, reader, shards), nil
@@ -127,15 +125,16 @@ func Run(ctx context.Context, cfg Config) error {
 	queries{operator, p, listed}.mount(handler)
 	(&cardinalityReader{reader: shards, now: now}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Budget: cfg.Budget, Now: now, Quotas: limits.inForce, ReplicaLabels: cfg.ReplicaLabels})
-	rules, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, blocking, shards, listed, inService, present}, handler)
+	ruled := ruleCluster{p, agent, writer, blocking, shards, listed, inService, present}
+	rules, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruled, handler)
 	defer stopRules()
 	limits.mirror.Store(rules.Mirror())
 	accounts := &tenants{quotas: limits, reads: reads, readers: readers, rulesOf: rules.Groups}
 	accounts.mount(handler, reader, now)
 	leases = loadLeases{rules.Mirror(), present.Now}
 	leases.mount(handler)
-	ledgers = importLedgers{rules.Mirror(), agent.Map, present.Now}
-	ledgers.mount(handler)
+	logs := ruleRepairs{ruleCluster: ruled, floorOf: func(string) int64 { return ruled.floor() }}
+	importLedgers{rules.Mirror(), agent.Map, present.Now, logs.Look}.mount(handler)
 	measuring.Go(func() { limits.keepKnown(ctx) })
 	measuring.Go(func() { limits.keepFresh(ctx) })
 	measuring.Go(func() { limits.keepWatching(ctx) })

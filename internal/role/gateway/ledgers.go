@@ -7,17 +7,24 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/mirror"
+	"harborline.example/tidemark/internal/rules/repair"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/wire"
 )
 
 const (
@@ -25,33 +32,42 @@ const (
 	ledgerPrefix = "import/"
 	// A ledger of 13 months of two-hour blocks takes 600 KB. Once all take mostLedgersBytes, no further one is kept.
 	mostLedgerBytes, mostLedgersBytes = 4 << 20, 64 << 20
+	// A mark takes up to 17 bytes a shard.
+	mostMarkBytes = 256 << 10
+	// markPause is between tries at a mark. An import that is ending asks only once.
+	markPause = 250 * time.Millisecond
 	// ledgerLife is for how long an abandoned import can be resumed.
 	ledgerLife = 30 * 24 * time.Hour
-	// forgetTimeout bounds how long a deletion waits for shard 0, which it does not otherwise need.
-	forgetTimeout = time.Second
 )
+
+var errNoLedgers = fault.Invalid("the cluster keeps no ledgers of imports until its upgrade is finalized")
 
 // importLedgers keeps the ledgers of package backup, whose content is the command's own.
 type importLedgers struct {
 	registers *mirror.Mirror
 	layout    func() *cluster.Map
 	now       func() time.Time
+	look      func(ctx context.Context, owner string, watches []repair.Watch) []repair.Changes
 }
 
 func (l importLedgers) mount(s *api.Server) {
-	for _, method := range []string{"GET ", "POST "} {
-		s.MountForTenant(method+backup.LedgerPath+"/{key}", api.Admin, api.Unlogged(func(w http.ResponseWriter, r *http.Request) {
-			switch saved, err := l.serve(w, r); {
-			case errors.Is(err, mirror.ErrLost):
-				w.WriteHeader(http.StatusConflict)
-			case err != nil:
-				api.SendError(w, err)
-			default:
-				w.Header().Set("Content-Type", "application/json")
-				_ = json.NewEncoder(w).Encode(saved) // It fails only if the client has gone.
-			}
-		}))
-	}
+	mountLedgerRoute(s, "GET "+backup.LedgerPath+"/{key}", l.serve)
+	mountLedgerRoute(s, "POST "+backup.LedgerPath+"/{key}", l.serve)
+	mountLedgerRoute(s, "POST "+backup.MarkPath, l.serveMark)
+}
+
+func mountLedgerRoute[T any](s *api.Server, pattern string, serve func(http.ResponseWriter, *http.Request) (T, error)) {
+	s.MountForTenant(pattern, api.Admin, api.Unlogged(func(w http.ResponseWriter, r *http.Request) {
+		switch reply, err := serve(w, r); {
+		case errors.Is(err, mirror.ErrLost):
+			w.WriteHeader(http.StatusConflict)
+		case err != nil:
+			api.SendError(w, err)
+		default:
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(reply) // It fails only if the client has gone.
+		}
+	}))
 }
 
 func (l importLedgers) serve(w http.ResponseWriter, r *http.Request) (saved backup.SavedLedger, _ error) {
@@ -78,7 +94,7 @@ func (l importLedgers) serve(w http.ResponseWriter, r *http.Request) (saved back
 
 func (l importLedgers) put(ctx context.Context, key string, saved backup.SavedLedger) (backup.SavedLedger, error) {
 	if l.layout().Level() < level.Grown {
-		return saved, fault.Invalid("the cluster keeps no ledgers of imports until its upgrade is finalized")
+		return saved, errNoLedgers
 	}
 	now := l.now()
 	if l.forgetBefore(ctx, now.Add(-ledgerLife)) > mostLedgersBytes && len(saved.Content) > len(l.registers.Get(key).Value) {
@@ -103,11 +119,53 @@ func (l importLedgers) forgetBefore(ctx context.Context, before time.Time) (size
 	return size
 }
 
-// forgetAll follows a deletion. An operator who deletes half an import and runs it again expects all of it.
-func (l importLedgers) forgetAll(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forgetTimeout)
-	defer cancel()
-	if l.registers.Sync(ctx) == nil {
-		l.forgetBefore(ctx, l.now().Add(ledgerLife))
+func (l importLedgers) serveMark(w http.ResponseWriter, r *http.Request) (earlier backup.Mark, _ error) {
+	tenants, err := tenant.Of(r.Context())
+	if err != nil {
+		return earlier, err
 	}
+	owner, err := tenants.One()
+	if err != nil {
+		return earlier, err
+	}
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, mostMarkBytes)).Decode(&earlier); err != nil {
+		return earlier, fault.Invalid("the body is no mark of up to %d KiB: %v", mostMarkBytes>>10, err)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), commandTimeout)
+	defer cancel()
+	for {
+		now, err := l.mark(ctx, owner, earlier.Logs)
+		if err == nil || fault.KindOf(err) != fault.KindRefused || !pulse.Sleep(ctx, markPause) {
+			return now, err
+		}
+	}
+}
+
+// mark asks the shards themselves about deletions, and about logs that have gone back. The map tells of a loss that has
+// spared the earlier mark: of later writes, or of an object in the bucket.
+func (l importLedgers) mark(ctx context.Context, owner tenant.ID, earlier []byte) (backup.Mark, error) {
+	if l.layout() == nil {
+		return backup.Mark{}, fault.Refused("this gateway has not joined the cluster yet")
+	}
+	if l.layout().Level() < level.Grown {
+		return backup.Mark{}, errNoLedgers
+	}
+	everySeries := repair.Watch{Selectors: [][]*labels.Matcher{nil}, Cursor: earlier, Until: math.MinInt64}
+	changes := l.look(ctx, string(owner), []repair.Watch{everySeries})[0]
+	if changes.Err != nil {
+		return backup.Mark{}, changes.Err
+	}
+	since := map[cluster.ShardID]cluster.Position{}
+	for _, log := range shardapi.ReadAsks(wire.NewReader(earlier)) {
+		since[log.ID] = log.Since
+	}
+	m, now := l.layout(), backup.Mark{Logs: changes.Cursor, IsWhole: len(changes.Deleted) == 0}
+	for _, log := range shardapi.ReadAsks(wire.NewReader(now.Logs)) {
+		view := &m.Shards[log.ID].View
+		if log.Since.Epoch <= view.LastFresh || log.Since.Epoch > view.Epoch { // The log is behind the map, or the map behind the log.
+			return backup.Mark{}, fault.Refused("shard %d is changing; retry shortly", log.ID)
+		}
+		now.IsWhole = now.IsWhole && since[log.ID].Epoch > view.LastFresh
+	}
+	return now, nil
 }
