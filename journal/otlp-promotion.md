@@ -18,6 +18,16 @@ Only the last was built. The first is what commit 734ccb15 had.
 A change begins 30 s after its command. Samples may be 10 minutes ahead, so only a notice of over 10 minutes would be airtight, and a new user would think the command had failed.
 Instead a point that is sent again under new labels hides its old copy, as after an upgrade. What remains is a sender over 30 s ahead whose first try commits after its retry: that one sample counts twice.
 
+### Why that stays open
+
+The point counts twice until the sender's next one ends the old series. It does so even if the old series exists, since the late first try takes back the retry's end. These fixes were worked through on the code, and none was built.
+
+| option | why not |
+|---|---|
+| After its commit, a gateway reads the schedule again, and repeats the write if that has changed. | The usual late try is a frame that its gateway has given up on. Nobody sees it commit. |
+| A write of a point that is ahead has tickets, as a load's has, and a write under the new labels waits until those have run out. | It would close the hole. But every such write would need a round of its own and a further round trip, in tenants that promote nothing too. On a slow link it could be refused for ever, since a sender does not halve its request. That loses points to save one. |
+| The retry's end stays, and hides a sample with its fingerprint that comes later. | Log entries would have other results, and a shard would have to keep ends for series that it does not have. |
+
 ## Ending the old series
 
 Prometheus leaves both series visible for five minutes, so each sum doubles after a change. Here a point asks for a stale marker in the series that it would have had.
