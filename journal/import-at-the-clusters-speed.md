@@ -80,7 +80,16 @@ those positions. The repair of rules asks just that, so the nodes needed no chan
 | count each slice's samples in the cluster | Not built. That reads all that resuming saves |
 
 A run with no replica's name now compares every slice that is not listed. It has its stream already and looks only for rivals, which lie within its own times. So it does not reach 20 minutes back, and the next group
-costs no query for each series. The slices that were in progress do again, so the run above that took 100 s is slow again. It was not timed anew. Naming the replica avoids that.
+costs no query for each series. The slices that were in progress do cost that again, which is the price of being right. Naming the replica avoids it.
+
+These are single runs of 22.7 million samples into three nodes, on two busy cores. An import with no name and no fault took 13 s. The command was killed partway, and after its second run a backup counted every sample.
+
+| first run | the second passed over | and took |
+|---|---|---|
+| no replica's name | 8.9 million | 76 s |
+| named, and a node was killed too | 6.6 million | 26 s |
+| named, and a deletion came after it | none | 28 s |
+| named, and it went on for 5 s after a deletion, twice | none | 10 and 13 s |
 
 ## On 32 cores
 
