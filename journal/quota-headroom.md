@@ -45,6 +45,17 @@ So that bound stays for the blamed metrics, for 15 minutes after a refusal. This
 
 A tenant that only churns, with prompt markers, is now bounded by the nodes' series limit alone.
 
+### After an outage
+
+An outage of over three intervals ends all of a tenant's series, as far as a count can tell. A runaway at its bound then gets up to two more quotas in before its stored series return, and none is put out.
+Two runs with a quota of 60, and all nodes killed for about 20 s, left 240 and 160 series. No sample was lost. It stays open, since each of these fixes, of which none was built, harms an honest sender or covers only some outages.
+
+| option | why not |
+|---|---|
+| After a failed count, the metrics that grew get no new series for a while. | The wait must outlast three of the longest intervals and the senders' backoff. A rollback in that time, which is likely if the runaway caused the outage, would get 400. |
+| Those series get 503 instead. | Their sender repeats that request for as long, so all its other series lag. |
+| A node counts silence only while its shard takes writes. | That misses an outage of the gateways or the network, and a sender's backoff. |
+
 ### Late series
 
 They keep the bound of three quotas at their own time, which is the only count that still walks series, and only once that many are in memory.

@@ -55,3 +55,22 @@ func TestKnownAHomeWithNoStandingBlamesALargeSteadyMetric(t *testing.T) {
 		knownbug.Open(w.t, "restart-blames-the-largest", errorOfLosses(w.write(samplesOf("steady", 80, 5))))
 	})
 }
+
+// No sample has come for three intervals, so all series pass for ended. The first requests afterwards have those that were refused.
+func TestKnownAnOutageLetsARunawayPassItsCeiling(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		stored, refused := samplesOf("m", 0, 200), samplesOf("m", 200, 800)
+		require.Equal(t, len(refused), w.keep(time.Minute, stored, refused))
+		w.change(func() { w.down = true })
+		time.Sleep(4 * scrapeEvery)
+		w.change(func() { w.down = false })
+		time.Sleep(watchEvery + time.Second)
+		w.keep(time.Minute, refused, stored)
+		require.LessOrEqual(t, w.active(), 400)
+		var broken error
+		if n := w.active(); n > 225 {
+			broken = fmt.Errorf("a tenant with a quota of 100 has %d series", n)
+		}
+		knownbug.Open(w.t, "outage-lifts-ceiling", broken)
+	})
+}
