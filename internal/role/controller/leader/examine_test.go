@@ -30,3 +30,19 @@ func TestOneForkedNodeDoesNotOutvoteTheLogWhileTheOthersAreDown(t *testing.T) {
 	w.pass(2 * time.Second)
 	require.True(t, asked())
 }
+
+// The planner's turn may come between a beat and the round that weighs it.
+func TestNoPlanFollowsTheBeatOfAWitnessThatKnowsOfALaterOne(t *testing.T) {
+	w := newWorld(t, 3)
+	p, _ := w.MayPlan(w.now)
+	require.NotNil(t, p)
+
+	w.tune = func(b *controlapi.Beat) { b.Witnessed = 1 }
+	w.beat("n0000")
+	p, _ = w.MayPlan(w.now)
+	require.Nil(t, p)
+
+	w.pass(rebuildAfter)
+	_, owed := w.MayPlan(w.now)
+	require.True(t, owed, "the member that has it is not coming back")
+}

@@ -56,8 +56,7 @@ func (l *Leader) settle(now time.Time) bool {
 		l.weighPlan(now)
 	}
 	h.settled = h.settled || h.heard || l.heardEveryShard(now, state.Map)
-	// Past RebuildAfter, the member that claimed a lost version is not coming back with it.
-	h.sure = h.upheld && (l.witnessed(now) <= state.Plan().Version || now.Sub(l.began) > l.cfg.RebuildAfter)
+	h.sure = h.upheld && !l.awaitsLaterPlan(now)
 	if h.settled != was.settled || (h.sure && !was.sure) {
 		l.wakeAll()
 	}
@@ -147,6 +146,11 @@ func (l *Leader) mayLackRetention(m *cluster.Map) bool {
 // orders reports whether k is an operator's word to this term, which is later than any command that the log may lack.
 func (h *hearing) orders(k cluster.Keeping) bool {
 	return k.Decided == h.ordered.Decided && k.Retention == h.ordered.Retention
+}
+
+// awaitsLaterPlan reports whether a member has claimed a plan beyond the log's. Past RebuildAfter, it is not coming back with it.
+func (l *Leader) awaitsLaterPlan(now time.Time) bool {
+	return now.Sub(l.began) <= l.cfg.RebuildAfter && l.witnessed(now) > l.state.Plan().Version
 }
 
 // witnessed returns the newest plan version that a member is on record as having.

@@ -11,7 +11,7 @@ import (
 // MayPlan returns the plan to write the next version of, or nil if none may be written now. If owed is set, a member
 // cannot go on without a later version, which should be an empty one.
 func (l *Leader) MayPlan(now time.Time) (p *plan.Plan, owed bool) {
-	if !l.hearing.sure || l.halted != nil || l.state.Map == nil {
+	if !l.hearing.sure || l.halted != nil || l.state.Map == nil || l.awaitsLaterPlan(now) { // A beat may have come since the last round.
 		return nil, false
 	}
 	p = l.state.Plan()
