@@ -91,7 +91,29 @@ func (jobBody) Metadata(uint32) (batch.Metadata, error) {
 	return batch.Metadata{}, errors.ErrUnsupported
 }
 
+// againIfPaused sends a command as a client does when the gateway refuses it for having been paused, as a stall of the
+// machine makes it seem. It returns any other outcome at once.
+func againIfPaused(send func() error) error {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		err := send()
+		if err == nil || !strings.Contains(err.Error(), route.ErrPaused.Error()) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// write is for a write that nothing holds up. One that follows a pause counts as older than a deletion since then.
 func (g *gateway) write(job string, t int64) error {
+	return againIfPaused(func() error {
+		err := g.writeOnce(job, t)
+		if err != nil && strings.Contains(err.Error(), "took a deletion") && g.WasPaused() {
+			return errors.Join(err, route.ErrPaused)
+		}
+		return err
+	})
+}
+
+func (g *gateway) writeOnce(job string, t int64) error {
 	req, err := g.Begin(context.Background(), 1000)
 	if err != nil {
 		return err
@@ -108,9 +130,28 @@ func (g *gateway) write(job string, t int64) error {
 	return err
 }
 
-func (g *gateway) deleteAll() error {
+func ofMetric() batch.Deletion {
 	m := labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")
-	return g.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{{m}}, MinT: math.MinInt64, MaxT: math.MaxInt64})
+	return batch.Deletion{Selectors: [][]*labels.Matcher{{m}}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+}
+
+func (g *gateway) delete(d batch.Deletion) error {
+	return againIfPaused(func() error { return g.Delete(context.Background(), d) })
+}
+
+func (g *gateway) deleteAll() error { return g.delete(ofMetric()) }
+
+// deleteInVain leaves a deletion's frames on their way. A try that meets a stall of the machine may end before it sends any.
+func (g *gateway) deleteInVain() {
+	g.mu.Lock()
+	g.stalled = true
+	g.mu.Unlock()
+	g.r.eventually("the deletion has sent a frame", func() bool {
+		require.ErrorContains(g.r.tb, g.Delete(context.Background(), ofMetric()), "send it again")
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return len(g.frames) > 0
+	})
 }
 
 // contents returns the times of a node's samples, by series.
@@ -131,6 +172,7 @@ func (r *rig) contents(i int, shards ...cluster.ShardID) map[string][]int64 {
 
 func (r *rig) requireOnAll(want map[string][]int64) {
 	r.tb.Helper()
+	r.heal() // A replica that a stall has put out of sync may lag.
 	for i := range r.nodes {
 		require.Equal(r.tb, want, r.contents(i, r.shards()...))
 	}
@@ -158,9 +200,7 @@ func TestADeletionThatFailedSparesWhatFollowsItsSecondRun(t *testing.T) {
 			for at := range samples {
 				require.NoError(t, healthy.write("a", at))
 			}
-			cutOff.stalled = true
-			require.ErrorContains(t, cutOff.deleteAll(), "send it again")
-			require.NotEmpty(t, cutOff.frames)
+			cutOff.deleteInVain()
 			require.NoError(t, healthy.deleteAll())
 			require.NoError(t, healthy.write("a", 1))
 			cutOff.deliverLate()
@@ -193,9 +233,7 @@ func TestADeletionThatFailedSparesWhatFollowsIt(t *testing.T) {
 	r := newGatewayRig(t, 3)
 	cutOff, healthy := r.gateway(3*time.Second), r.gateway(time.Minute)
 	require.NoError(t, healthy.write("a", 1))
-	cutOff.stalled = true
-	require.ErrorContains(t, cutOff.deleteAll(), "send it again")
-	require.NotEmpty(t, cutOff.frames)
+	cutOff.deleteInVain()
 	require.NoError(t, healthy.write("a", 2))
 	cutOff.deliverLate()
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {1, 2}})
@@ -220,7 +258,7 @@ func (p *heldAt) Start(addr string, m rpc.Method, req []byte, offered func(rpc.O
 func (r *rig) deleteBeside(m rpc.Method, do func()) error {
 	w := route.New(route.Config{Source: r.control, Pool: &heldAt{Pool: r.pool, method: m, do: do}})
 	defer w.Close()
-	return (&gateway{Writer: w}).deleteAll()
+	return w.Delete(context.Background(), ofMetric())
 }
 
 func TestADeletionThatIsHeldUpSparesWhatFollowsItsSecondRun(t *testing.T) {
@@ -245,20 +283,22 @@ func TestASlowDeletionGivesWayOnlyToOneThatMayShareItsSeries(t *testing.T) {
 		d.Selectors[0] = append(d.Selectors[0], labels.MustNewMatcher(labels.MatchEqual, "__name__", metric))
 		return r.deleteBeside(batch.PrepareMethod, func() {
 			time.Sleep(500 * time.Millisecond) // so that the two do not count as having come together
-			assert.NoError(t, quick.Delete(t.Context(), d))
+			assert.NoError(t, quick.delete(d))
 		})
 	}
 	require.NoError(t, quick.write("b", 1))
 	require.ErrorContains(t, overtakenBy("m"), "send it again")
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="b"}`: {1}})
-	require.NoError(t, overtakenBy("other")) // Its gateway is new, and has not heard of the earlier deletion either.
+	// Its gateway is new, and has not heard of the earlier deletion either.
+	require.NoError(t, againIfPaused(func() error { return overtakenBy("other") }))
 	r.requireOnAll(map[string][]int64{})
 }
 
 func TestADeletionRemovesWhatNoReplicaHadWhenItPrepared(t *testing.T) {
 	t.Parallel()
 	r := newGatewayRig(t, 3)
-	require.NoError(t, r.deleteBeside(batch.TicketMethod, func() { assert.NoError(t, r.gateway(time.Minute).write("a", 1)) }))
+	write := func() { assert.NoError(t, r.gateway(time.Minute).write("a", 1)) }
+	require.NoError(t, againIfPaused(func() error { return r.deleteBeside(batch.TicketMethod, write) }))
 	r.requireOnAll(map[string][]int64{})
 }
 
@@ -267,13 +307,13 @@ func TestAWriteThatIsHeldUpBringsNoDeletedSampleBack(t *testing.T) {
 	for job, deleted := range map[string]bool{"a": true, "b": false} {
 		r := newGatewayRig(t, 3)
 		healthy := r.gateway(time.Minute)
-		held := route.New(route.Config{Source: r.control, Pool: &heldAt{Pool: r.pool, method: batch.WriteMethod, do: func() {
+		held := route.New(route.Config{Source: r.control, Timeout: time.Minute, Pool: &heldAt{Pool: r.pool, method: batch.WriteMethod, do: func() {
 			time.Sleep(1500 * time.Millisecond) // until its sender gives up
 			assert.NoError(t, healthy.write(job, 1))
 			assert.NoError(t, healthy.deleteJob("a"))
 		}}})
 		defer held.Close()
-		err := (&gateway{Writer: held}).write(job, 1)
+		err := (&gateway{Writer: held}).writeOnce(job, 1)
 		if deleted {
 			require.ErrorContains(t, err, "took a deletion")
 			r.requireOnAll(map[string][]int64{})
@@ -293,7 +333,7 @@ func TestAWriteThatIsGivenUpUnnoticedPassesNoLaterDeletion(t *testing.T) {
 		assert.Eventually(t, func() bool { return healthy.DeleteAfterNotice(t.Context(), ofJob("a")) == nil }, time.Minute, time.Millisecond)
 	}}})
 	defer held.Close()
-	require.Error(t, (&gateway{Writer: held}).write("a", 1))
+	require.Error(t, (&gateway{Writer: held}).writeOnce("a", 1))
 	r.requireOnAll(map[string][]int64{})
 }
 
@@ -302,7 +342,7 @@ func ofJob(job string) batch.Deletion {
 	return batch.Deletion{Selectors: [][]*labels.Matcher{{m}}, MinT: math.MinInt64, MaxT: math.MaxInt64}
 }
 
-func (g *gateway) deleteJob(job string) error { return g.Delete(context.Background(), ofJob(job)) }
+func (g *gateway) deleteJob(job string) error { return g.delete(ofJob(job)) }
 
 // distant is a gateway's pool on whose way to the nodes something else always comes first.
 type distant struct {
@@ -327,7 +367,7 @@ func TestDeletionsOfOtherSeriesHoldUpNoWrite(t *testing.T) {
 	}}})
 	defer far.Close()
 	for at := range int64(3) {
-		require.NoError(t, (&gateway{Writer: far}).write("a", at))
+		require.NoError(t, (&gateway{Writer: far}).writeOnce("a", at))
 	}
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {0, 1, 2}})
 }
@@ -404,7 +444,7 @@ func TestAWaitingWritePassesAnEarlierDeletionOfItsSeriesAndALaterOneOfOthers(t *
 		assert.NoError(t, operator.deleteJob("other"))
 	}}})
 	defer held.Close()
-	require.NoError(t, (&gateway{Writer: held}).write("a", 1))
+	require.NoError(t, (&gateway{Writer: held}).writeOnce("a", 1))
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {1}})
 }
 

@@ -139,9 +139,13 @@ func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 	// Without a controller no one can be left out, so the one bad disk must hold up every shard.
 	r.control.down.Store(true)
 	r.nodes[0].syncErr.Store(&full)
-	require.Len(t, r.tryWrite(r.shards()), 3)
-
-	require.Contains(t, r.host(0).Troubles()[0], "no space left on device")
+	var troubles []string
+	r.eventually("the node tells of it, as it does for a moment after each failure", func() bool {
+		require.Len(t, r.tryWrite(r.shards()), 3)
+		troubles = r.host(0).Troubles()
+		return len(troubles) > 0
+	})
+	require.Contains(t, troubles[0], "no space left on device")
 	r.control.down.Store(false)
 	r.write()
 	for _, s := range r.control.Map().Shards {

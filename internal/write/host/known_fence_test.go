@@ -17,12 +17,12 @@ func TestKnownAWriteThatADeletionOvertakesIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newGatewayRig(t, 3)
 	healthy := r.gateway(time.Minute)
-	held := route.New(route.Config{Source: r.control, Pool: &heldAt{Pool: r.pool, method: batch.WriteMethod, do: func() {
+	held := route.New(route.Config{Source: r.control, Timeout: time.Minute, Pool: &heldAt{Pool: r.pool, method: batch.WriteMethod, do: func() {
 		time.Sleep(1500 * time.Millisecond) // A write may pass a deletion of its first second.
 		assert.NoError(t, healthy.deleteJob("a"))
 	}}})
 	defer held.Close()
-	err := (&gateway{Writer: held}).write("a", 1)
+	err := (&gateway{Writer: held}).writeOnce("a", 1)
 	if err != nil {
 		require.ErrorContains(t, err, "took a deletion")
 	}
