@@ -1,9 +1,13 @@
 package api
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +19,22 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
+
+// deleteOver returns the answer to a deletion. It asks again if the gateway has been paused, as a stall of the machine makes it seem.
+func deleteOver(conn net.Conn) string {
+	for replies := bufio.NewReader(conn); ; time.Sleep(100 * time.Millisecond) {
+		_, _ = fmt.Fprint(conn, "POST /api/v1/admin/tsdb/delete_series?match[]=x HTTP/1.1\r\nHost: localhost\r\n\r\n") // The read fails if this does.
+		reply, err := http.ReadResponse(replies, nil)
+		if err != nil {
+			return err.Error()
+		}
+		body, _ := io.ReadAll(reply.Body)
+		_ = reply.Body.Close()
+		if !strings.Contains(string(body), route.ErrPaused.Error()) {
+			return reply.Status + string(body)
+		}
+	}
+}
 
 func TestADeletionStopsOnceItsClientIsCutOff(t *testing.T) {
 	t.Parallel()
@@ -36,9 +56,13 @@ func TestADeletionStopsOnceItsClientIsCutOff(t *testing.T) {
 	client, err := net.Dial("tcp", l.Addr().String())
 	require.NoError(t, err)
 	defer client.Close()
-	_, err = fmt.Fprint(client, "POST /api/v1/admin/tsdb/delete_series?match[]=x HTTP/1.1\r\nHost: localhost\r\n\r\n")
-	require.NoError(t, err)
-	<-asked
+	answered := make(chan string, 1)
+	go func() { answered <- deleteOver(client) }()
+	select {
+	case <-asked:
+	case answer := <-answered:
+		t.Fatal(answer)
+	}
 	select {
 	case <-stopped:
 		t.Fatal("it stopped although its client is there")

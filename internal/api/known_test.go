@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/api/intake"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -51,16 +52,18 @@ func TestKnownALongRequestIsCutOffForNewerOnes(t *testing.T) {
 }
 
 func TestKnownAnUndatedDeletionThatHasWaitedInAProxyIsApplied(t *testing.T) {
-	s, _ := newServer(Config{Writer: routetest.New(1).Writer(t, route.Config{})})
-	held := httptest.NewRequest(http.MethodPost, "/api/v1/admin/tsdb/delete_series?match[]=x", nil)
-	arrival := s.cfg.Now().Add(12 * time.Second)
-	s.cfg.Now = func() time.Time { return arrival }
-	w := httptest.NewRecorder()
-	s.ServeHTTP(w, held)
-	var broken error
-	if w.Code != http.StatusBadRequest {
-		require.Equal(t, http.StatusNoContent, w.Code, w.Body.String())
-		broken = errors.New("a deletion is applied 12 s after it was sent")
-	}
-	knownbug.Limit(t, "proxy-delays-deletion", broken)
+	bubble.Test(t, func(t *testing.T) {
+		s, _ := newServer(Config{Writer: routetest.New(1).Writer(t, route.Config{})})
+		held := httptest.NewRequest(http.MethodPost, "/api/v1/admin/tsdb/delete_series?match[]=x", nil)
+		arrival := s.cfg.Now().Add(12 * time.Second)
+		s.cfg.Now = func() time.Time { return arrival }
+		w := httptest.NewRecorder()
+		s.ServeHTTP(w, held)
+		var broken error
+		if w.Code != http.StatusBadRequest {
+			require.Equal(t, http.StatusNoContent, w.Code, w.Body.String())
+			broken = errors.New("a deletion is applied 12 s after it was sent")
+		}
+		knownbug.Limit(t, "proxy-delays-deletion", broken)
+	})
 }

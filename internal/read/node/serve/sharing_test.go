@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
@@ -46,7 +47,8 @@ func (n *node) waitingScans() (running, followers int) {
 }
 
 // meet begins a scan, holds it up once it has series in its table, calls between, and then asks for the other reads. It returns
-// their answers, and how many took the first one's result.
+// their answers, and how many took the first one's result. It needs the simulated clock: a scan that seems slow takes every core for
+// its helpers, which are then held up too.
 func (n *node) meet(t *testing.T, first shardapi.Read, between func(cancel func()), others ...shardapi.Read) (answers []shardapi.Answer, shared int) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -103,27 +105,29 @@ func changed(l *leaf.Leaf, change func(*leaf.Leaf)) shardapi.Read {
 }
 
 func TestReadsThatAScanServesTakeItsResult(t *testing.T) {
-	n := newNode(t, 50, Config{Cores: sched.New(64)})
-	sum := rateBy(leaf.Sum)
-	served := []shardapi.Read{readOf(sum), changed(sum, func(l *leaf.Leaf) { l.Grouping = nil })}
-	later, fewer := readOf(sum), readOf(sum)
-	later.Grid = leaf.Between(15_000, hour, 15_000)
-	fewer.Shards = fewer.Shards[:2]
-	unserved := []shardapi.Read{
-		later,
-		readOf(rateBy(leaf.Max)),
-		changed(sum, func(l *leaf.Leaf) { l.Grouping = []string{"pod"} }),
-		changed(sum, func(l *leaf.Leaf) { l.Series = "irate(_[5m])" }),
-		changed(sum, func(l *leaf.Leaf) { l.Matchers = append(matching("service", "1|2"), l.Matchers...) }),
-	}
-	reads := append(served, unserved...)
-	answers, shared := n.meet(t, readOf(sum), func(func()) {}, append(reads, fewer)...)
-	require.Equal(t, len(served), shared)
-	for i, rd := range reads {
-		n.requireAnswer(t, rd, answers[i], allShards()...)
-	}
-	n.requireAnswer(t, fewer, answers[len(reads)], 0, 1)
-	require.EqualValues(t, 150, answers[0].Series)
+	bubble.Test(t, func(t *testing.T) {
+		n := newNode(t, 50, Config{Cores: sched.New(64)})
+		sum := rateBy(leaf.Sum)
+		served := []shardapi.Read{readOf(sum), changed(sum, func(l *leaf.Leaf) { l.Grouping = nil })}
+		later, fewer := readOf(sum), readOf(sum)
+		later.Grid = leaf.Between(15_000, hour, 15_000)
+		fewer.Shards = fewer.Shards[:2]
+		unserved := []shardapi.Read{
+			later,
+			readOf(rateBy(leaf.Max)),
+			changed(sum, func(l *leaf.Leaf) { l.Grouping = []string{"pod"} }),
+			changed(sum, func(l *leaf.Leaf) { l.Series = "irate(_[5m])" }),
+			changed(sum, func(l *leaf.Leaf) { l.Matchers = append(matching("service", "1|2"), l.Matchers...) }),
+		}
+		reads := append(served, unserved...)
+		answers, shared := n.meet(t, readOf(sum), func(func()) {}, append(reads, fewer)...)
+		require.Equal(t, len(served), shared)
+		for i, rd := range reads {
+			n.requireAnswer(t, rd, answers[i], allShards()...)
+		}
+		n.requireAnswer(t, fewer, answers[len(reads)], 0, 1)
+		require.EqualValues(t, 150, answers[0].Series)
+	})
 }
 
 func TestAScanIsSharedOnlyIfNoWriteHasChangedAStepSince(t *testing.T) {
@@ -132,23 +136,27 @@ func TestAScanIsSharedOnlyIfNoWriteHasChangedAStepSince(t *testing.T) {
 		shared int
 	}{"within the range": {hour - minute, 0}, "at its last step": {hour, 0}, "after it": {2 * hour, 1}} {
 		t.Run(name, func(t *testing.T) {
-			n := newNode(t, 50, Config{Cores: sched.New(64)})
-			rd := changed(rateBy(leaf.Sum), func(l *leaf.Leaf) { l.Series, l.DropName = leaf.Placeholder, false })
-			answers, shared := n.meet(t, rd, func(func()) {
-				s := promql.Series{Metric: labels.FromStrings("__name__", "m", "service", "new"), Floats: []promql.FPoint{{T: tc.at, F: 7}}}
-				n.shards[0].Append(s.Metric, tc.at, 7)
-				n.series[0] = append(n.series[0], s)
-			}, rd)
-			require.Equal(t, tc.shared, shared)
-			n.requireAnswer(t, rd, answers[0], allShards()...)
+			bubble.Test(t, func(t *testing.T) {
+				n := newNode(t, 50, Config{Cores: sched.New(64)})
+				rd := changed(rateBy(leaf.Sum), func(l *leaf.Leaf) { l.Series, l.DropName = leaf.Placeholder, false })
+				answers, shared := n.meet(t, rd, func(func()) {
+					s := promql.Series{Metric: labels.FromStrings("__name__", "m", "service", "new"), Floats: []promql.FPoint{{T: tc.at, F: 7}}}
+					n.shards[0].Append(s.Metric, tc.at, 7)
+					n.series[0] = append(n.series[0], s)
+				}, rd)
+				require.Equal(t, tc.shared, shared)
+				n.requireAnswer(t, rd, answers[0], allShards()...)
+			})
 		})
 	}
 }
 
 func TestAReadScansByItselfIfTheOneThatItFollowsIsCancelled(t *testing.T) {
-	n := newNode(t, 50, Config{Cores: sched.New(64)})
-	rd := readOf(rateBy(leaf.Sum))
-	answers, shared := n.meet(t, rd, func(cancel func()) { cancel() }, rd)
-	require.Zero(t, shared)
-	n.requireAnswer(t, rd, answers[0], allShards()...)
+	bubble.Test(t, func(t *testing.T) {
+		n := newNode(t, 50, Config{Cores: sched.New(64)})
+		rd := readOf(rateBy(leaf.Sum))
+		answers, shared := n.meet(t, rd, func(cancel func()) { cancel() }, rd)
+		require.Zero(t, shared)
+		n.requireAnswer(t, rd, answers[0], allShards()...)
+	})
 }
