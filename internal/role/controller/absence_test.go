@@ -29,8 +29,7 @@ func TestALostNodeIsRebuiltThoughLeadersKeepChanging(t *testing.T) {
 		_, listed := m.Members[lost.id]
 		return !listed || slices.ContainsFunc(m.Shards, func(s cluster.Shard) bool { return s.Target != nil && slices.Contains(s.Replicas, lost.id) })
 	}
-	f.until("the rebuild to begin", func() bool {
-		leader := f.leader()
+	beginsUnder := func(leader *process) bool {
 		for began := time.Now(); time.Since(began) < rebuildAfter*3/4; time.Sleep(20 * time.Millisecond) {
 			if rebuilding() {
 				return true
@@ -39,7 +38,10 @@ func TestALostNodeIsRebuiltThoughLeadersKeepChanging(t *testing.T) {
 		f.kill(leader)
 		f.start(leader)
 		return false
-	})
+	}
+	for leaders := 1; !beginsUnder(f.leader()); leaders++ { // Elections take long on a slow disk, and their time does not count.
+		require.Less(t, leaders, 9, "the rebuild has not begun")
+	}
 	require.Greater(t, time.Since(killed), rebuildAfter-2*time.Second, "its last beat was at most a second before the kill")
 }
 

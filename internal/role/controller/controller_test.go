@@ -34,7 +34,9 @@ func TestMapPlanAndStatusReachEveryMember(t *testing.T) {
 	if m := g.Map(); m.Copies != 3 || len(m.Shards) != 16 || len(m.Shards[0].Replicas) != 3 || len(m.Shards[0].Warm) != 2 {
 		t.Fatalf("first map: %+v", m)
 	}
-	if reply, err := g.Ask(t.Context(), []byte("hello")); err != nil || string(reply) != "hello: version 3, 5 members" {
+	var reply []byte
+	err := whenLed(func() (err error) { reply, err = g.Ask(t.Context(), []byte("hello")); return err })
+	if err != nil || string(reply) != "hello: version 3, 5 members" {
 		t.Fatalf("Ask = %q, %v", reply, err)
 	}
 	f.until("a status with every member up at version 3", func() bool {
@@ -57,7 +59,7 @@ func TestOneOfRivalProposalsWins(t *testing.T) {
 		rivals.Go(func() {
 			view := cluster.View{Epoch: 1, Primary: p.id, InSync: []cluster.ID{p.id}}
 			skipping := cluster.Proposal{Shard: 1, View: cluster.View{Epoch: 2, Primary: p.id}}
-			if err := p.Propose(t.Context(), []cluster.Proposal{{View: view}, skipping}); err != nil {
+			if err := whenLed(func() error { return p.Propose(t.Context(), []cluster.Proposal{{View: view}, skipping}) }); err != nil {
 				t.Error(err)
 			}
 			winners[i] = p.Map().Shards[0].View.Primary
@@ -67,7 +69,8 @@ func TestOneOfRivalProposalsWins(t *testing.T) {
 	if winners[0] == "" || len(slices.Compact(winners)) != 1 || f.members[0].Map().Shards[1].View.Epoch != 0 {
 		t.Fatalf("winners %v, shard 1 %+v", winners, f.members[0].Map().Shards[1])
 	}
-	if err := f.members[0].Propose(t.Context(), []cluster.Proposal{{Shard: 16}}); fault.KindOf(err) != fault.KindInvalid {
+	err := whenLed(func() error { return f.members[0].Propose(t.Context(), []cluster.Proposal{{Shard: 16}}) })
+	if fault.KindOf(err) != fault.KindInvalid {
 		t.Fatalf("a shard that does not exist: %v", err)
 	}
 }
@@ -110,8 +113,8 @@ func TestTelemetryThatBeginsAfterTheFirstHeartbeatsBeginsInFull(t *testing.T) {
 	}
 }
 
-// halfPush returns once the leader has given version 2 to some of the nodes and been killed.
-func halfPush(t testing.TB, nodes, reach int, tune ...func(*fleet)) *fleet {
+// halfPush returns once the leader has given a version to some of the nodes and been killed.
+func halfPush(t testing.TB, nodes, reach int, tune ...func(*fleet)) (_ *fleet, version uint64) {
 	reached := make(chan uint64, 1)
 	var armed atomic.Bool
 	f := newFleet(t, 3, nodes, append(tune, func(f *fleet) {
@@ -120,29 +123,36 @@ func halfPush(t testing.TB, nodes, reach int, tune ...func(*fleet)) *fleet {
 		}
 	})...)
 	f.awaitPlan(1)
-	armed.Store(true)
-	f.wanted.Store(2)
-	f.until("the push to halt", func() bool { return len(reached) > 0 })
-	newer, _ := f.at(2)
-	if older, _ := f.at(1); newer != reach || older != nodes-reach {
+	version = 1
+	f.until("a push to halt", func() bool {
+		// If a stall of the machine unseats the leader before it halts, the next one pushes that version to all.
+		if n, _ := f.at(version); n == nodes && len(reached) == 0 {
+			version++
+			armed.Store(true)
+			f.wanted.Store(version)
+		}
+		return len(reached) > 0
+	})
+	newer, _ := f.at(version)
+	if older, _ := f.at(version - 1); newer != reach || older != nodes-reach {
 		t.Fatalf("%d nodes have the new version and %d the old one, want %d and %d", newer, older, reach, nodes-reach)
 	}
 	f.kill(f.leader())
-	return f
+	return f, version
 }
 
 func TestNextLeaderFinishesHalfPush(t *testing.T) {
 	t.Parallel()
-	f := halfPush(t, 12, 7)
-	i := slices.IndexFunc(f.members, func(p *process) bool { return p.Plan().Version == 2 })
+	f, version := halfPush(t, 12, 7)
+	i := slices.IndexFunc(f.members, func(p *process) bool { return p.Plan().Version == version })
 	pushed := f.members[i].Plan().Hash()
-	f.awaitPlan(2)
+	f.awaitPlan(version)
 	for _, p := range f.members {
 		if p.Plan().Hash() != pushed {
-			t.Errorf("%s has another version 2", p.id)
+			t.Errorf("%s has another version %d", p.id, version)
 		}
 	}
-	f.awaitPlan(3)
+	f.awaitPlan(version + 1)
 	f.setView(f.members[0], 1)
 }
 
@@ -216,11 +226,14 @@ func TestGrowLoseAndDecommission(t *testing.T) {
 
 	lost, leaving := f.members[0], f.members[1]
 	f.kill(lost)
-	f.must(f.members[2].Remove(t.Context(), controlapi.Remove{Member: leaving.id}))
+	remove := func(id cluster.ID) error {
+		return whenLed(func() error { return f.members[2].Remove(t.Context(), controlapi.Remove{Member: id}) })
+	}
+	f.must(remove(leaving.id))
 	f.until("the leaving node to be told to go", func() bool { return leaving.Err() != nil })
 	f.kill(leaving)
 	f.awaitMap("three copies on three nodes", settledOn(3))
-	if err := f.members[2].Remove(t.Context(), controlapi.Remove{Member: "n3"}); fault.KindOf(err) != fault.KindInvalid {
+	if err := remove("n3"); fault.KindOf(err) != fault.KindInvalid {
 		t.Errorf("decommissioning one of the last three nodes: %v", err)
 	}
 

@@ -195,8 +195,8 @@ func BenchmarkFleet(b *testing.B) {
 func BenchmarkHalfPush(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
-		f := halfPush(b, 400, 230, func(f *fleet) { f.config.Layout = placement.Default() })
+		f, version := halfPush(b, 400, 230, func(f *fleet) { f.config.Layout = placement.Default() })
 		b.StartTimer()
-		f.awaitPlan(2)
+		f.awaitPlan(version)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -25,7 +26,7 @@ func TestAnEmptiedControllerWaitsForASilentCluster(t *testing.T) {
 			f.config.InitUntil = until
 			f.start(c)
 			fresh := f.add("fresh", cluster.Node)
-			f.until("the leader to ask for init", func() bool { return strings.Contains(fresh.Cluster(t.Context()).Note, "tidemark init") })
+			f.awaitNote(fresh, "tidemark init")
 			require.Never(t, func() bool { return c.control.Map() != nil }, 2*time.Second, 20*time.Millisecond)
 
 			f.start(old)
@@ -53,8 +54,8 @@ func TestInitFoundsAClusterAtOnceOrNotAtAll(t *testing.T) {
 
 	f.until("init to succeed", func() bool { _, err := g.Init(t.Context()); return err == nil })
 	f.awaitPlan(0)
-	again, err := g.Init(t.Context())
-	require.NoError(t, err)
+	var again controlapi.Founding
+	require.NoError(t, whenLed(func() (err error) { again, err = g.Init(t.Context()); return err }))
 	require.False(t, again.New)
 	require.Equal(t, n.Map().Cluster, again.Cluster)
 }
@@ -73,6 +74,6 @@ func TestInitIsRefusedBesideAMemberOfAnEarlierCluster(t *testing.T) {
 	fresh := f.add("fresh", cluster.Node)
 	f.until("the node to find the leader", fresh.Connected)
 
-	_, err := fresh.Init(t.Context())
+	err := whenLed(func() error { _, err := fresh.Init(t.Context()); return err })
 	require.ErrorContains(t, err, "g0 has the data of cluster "+g.Map().Cluster)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -211,6 +212,27 @@ func (f *fleet) until(what string, done func() bool) {
 			f.t.Fatalf("gave up waiting for %s", what)
 		}
 	}
+}
+
+// whenLed sends a request again while it is refused for want of a leader, since a stall of the machine brings an election.
+// It returns any other outcome at once.
+func whenLed(send func() error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(5 * time.Millisecond) {
+		if err := send(); !lacksLeader(err) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func lacksLeader(err error) bool {
+	texts := []string{"no controller is leading", "this controller does not lead", "has had no heartbeat from this process"}
+	return err != nil && slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(err.Error(), text) })
+}
+
+// awaitNote waits until the status that a member gets says something.
+func (f *fleet) awaitNote(p *process, text string) {
+	f.t.Helper()
+	f.until(fmt.Sprintf("the status to say %q", text), func() bool { return strings.Contains(p.Cluster(f.t.Context()).Note, text) })
 }
 
 func (f *fleet) leader() (leader *process) {

@@ -91,7 +91,7 @@ func TestNoClusterIsFoundedBesideAMemberOfAnEarlierOne(t *testing.T) {
 			fresh := f.add("fresh", cluster.Node)
 			emptied := c.control // Never does not wait for its last look, and c is started again.
 			require.Never(t, func() bool { return emptied.Map() != nil }, 3*time.Second, 20*time.Millisecond)
-			require.Contains(t, fresh.Cluster(t.Context()).Note, "has the data of cluster "+name)
+			f.awaitNote(fresh, "has the data of cluster "+name)
 
 			f.peers = peers
 			f.start(slices.DeleteFunc(slices.Concat(f.controllers, f.members), func(p *process) bool { return p.running })...)

@@ -26,7 +26,7 @@ func TestNoPlanIsWrittenWhileAWitnessKnowsOfALaterOne(t *testing.T) {
 	f.setView(witness, 1) // the map goes on
 	control := c.control  // Never does not wait for its last look.
 	require.Never(t, func() bool { return control.Plan().Version > 2 }, 2*time.Second, 20*time.Millisecond)
-	require.Contains(t, witness.Cluster(t.Context()).Note, "waiting for a member that has a newer map or plan")
+	f.awaitNote(witness, "waiting for a member that has a newer map or plan")
 }
 
 // The planner deletes a summary once every live member knows that it drains, so one that is up must not be left out.

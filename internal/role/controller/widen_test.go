@@ -38,7 +38,17 @@ func TestAMoveBeginsThoughItsFirstShardIsChangingItsPrimary(t *testing.T) {
 
 	var err error
 	f.until("the controller sends the plan", func() bool {
+		if node.Map() == nil || !node.Connected() {
+			return false
+		}
 		_, err = node.Widen(t.Context(), controlapi.Widen{Metric: "m"})
+		if lacksLeader(err) { // A stall of the machine has cut the command off. A new leader knows nothing of its move.
+			f.kill(f.controllers...)
+			plans.Store(0)
+			f.start(f.controllers...)
+			f.leader()
+			return false
+		}
 		return plans.Load() > 0 || fault.KindOf(err) != fault.KindRefused
 	})
 	require.NoError(t, err)
