@@ -41,9 +41,11 @@ type fixtureFacts struct {
 	Senders bool
 	// Records says that it has what writeRecords wrote, at the same times.
 	Records bool
+	// Grown is nil below feature level 3. Such a fixture has no bucket either.
+	Grown *grownFacts
 }
 
-// TestStoredFolders opens what each release wrote: a three-node cluster after a crash, and a backup.
+// TestStoredFolders opens what each release wrote: a three-node cluster after a crash, a backup, and from level 3 a bucket.
 func TestStoredFolders(t *testing.T) {
 	if *writeFixture != "" {
 		makeFixture(t, filepath.Join("testdata", *writeFixture+".zip"))
@@ -61,6 +63,9 @@ func TestStoredFolders(t *testing.T) {
 			require.Equal(t, facts.Cluster, c.Status().Cluster)
 			require.GreaterOrEqual(t, c.Plan().Version, facts.PlanVersion)
 			require.True(t, c.Summary(facts.Summary).Pinned)
+			if facts.Grown != nil {
+				facts.Grown.checkLedger(c.Client)
+			}
 
 			now := rig.Now(second)
 			c.Write(variety(now-10*minute, now)...)
@@ -85,12 +90,34 @@ func TestStoredFolders(t *testing.T) {
 				checkJoinedImport(c.Client, filepath.Base(path))
 			}
 		})
+		if readFacts(t, path).Grown != nil {
+			t.Run(filepath.Base(path)+"/bucket", func(t *testing.T) { restoreStoredBucket(t, path) })
+		}
 	}
+}
+
+func restoreStoredBucket(t *testing.T, path string) {
+	rig.Parallel(t)
+	dir, facts := unpack(t, path)
+	bucket := filepath.Join(dir, "bucket")
+	checked := rig.Run(t, "restore", "--check", "file://"+bucket)
+	require.Zero(t, checked.Code, checked.Err)
+
+	keepOnlySpares(t, bucket)
+	c := rig.Up(t, t.TempDir(), "--retention", forever, "--nodes", "1", "--shards", "4", "--spread", "2")
+	succeed(c.Client, "restore", "file://"+bucket)
+	facts.check(c.Client)
+	facts.Grown.checkLedger(c.Client)
+	checkRecords(c.Client)
+	checkJoinedImport(c.Client, filepath.Base(path))
 }
 
 func (f fixtureFacts) check(c rig.Client) {
 	c.Acked.Add(variety(fixtureStart, fixtureEnd)...)
 	checkVariety(c, fixtureStart, fixtureEnd)
+	if f.Grown != nil {
+		f.Grown.check(c)
+	}
 	if !f.Senders {
 		checkMetadata(c)
 		return
@@ -118,10 +145,17 @@ func unpack(t *testing.T, path string) (dir string, facts fixtureFacts) {
 	defer archive.Close()
 	dir = t.TempDir()
 	require.NoError(t, os.CopyFS(dir, archive))
+	return dir, readFacts(t, path)
+}
+
+func readFacts(t *testing.T, path string) (facts fixtureFacts) {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
 	text, err := fs.ReadFile(archive, "facts.json")
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(text, &facts))
-	return dir, facts
+	return facts
 }
 
 func makeFixture(t *testing.T, path string) {
@@ -137,6 +171,9 @@ func makeFixture(t *testing.T, path string) {
 			return first.At(node.HTTP).Metric("tidemark_store_file_samples") == float64(count(variety(fixtureStart, fixtureTail)))
 		})
 	}
+	writeGrownFiles(first)
+	grown := grownFacts{Repaired: writeRepairedRule(first.Client)}
+	writeSettings(first.Client)
 	writeRecords(first.Client, fixtureTail)
 	writeAsSenders(first.Client, fixtureTail)
 	time.Sleep(3 * time.Second) // for each shard's next checkpoint; no metric shows that of a tentative sample
@@ -150,12 +187,16 @@ func makeFixture(t *testing.T, path string) {
 	writeRecords(c.Client, fixtureEnd)
 	c.Write(variety(fixtureStart, fixtureEnd)...)
 	writeAsSenders(c.Client, fixtureEnd)
+	for _, scrape := range scrapes() {
+		c.Write(scrape...)
+	}
+	grown.Ledger = writeLedger(c.Client)
 	require.Zero(t, c.Run("backup", filepath.Join(dir, "backup")).Code)
 	// The logs get the runs of a restore, and of its sources.
 	load(c.Client, 0, "restore", filepath.Join(dir, "backup"), "--from", fmt.Sprint((fixtureEnd-10*minute)/second), "--to", fmt.Sprint((fixtureEnd-5*minute)/second))
 	status, plan := c.Status(), c.Plan()
 	pinned := slices.IndexFunc(plan.Summaries, func(s planner.SummaryReport) bool { return s.Pinned })
-	facts, err := json.Marshal(fixtureFacts{status.Cluster, plan.Version, uint64(plan.Summaries[pinned].ID), true, true})
+	facts, err := json.Marshal(fixtureFacts{status.Cluster, plan.Version, uint64(plan.Summaries[pinned].ID), true, true, &grown})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "facts.json"), facts, 0o600))
 
@@ -166,6 +207,7 @@ func makeFixture(t *testing.T, path string) {
 	}
 	c.Up.Kill()
 	require.NoError(t, os.RemoveAll(filepath.Join(data, "logs")))
+	writeBucket(t, data, filepath.Join(dir, "bucket"))
 
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
 	file, err := os.Create(path)
