@@ -19,6 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store"
@@ -44,7 +47,7 @@ func TestAnEntryHasTheSameResultInEveryRelease(t *testing.T) {
 				encoded, want, _ := strings.Cut(strings.TrimSpace(line), " ")
 				entry, err := base64.StdEncoding.DecodeString(encoded)
 				require.NoError(t, err)
-				got := describeOutcome(t, sh, sh.Entry(entry))
+				got := describeOutcome(t, sh, entry, sh.Entry(entry))
 				require.Equal(t, want, got, "entry %d of level %d; see CONTRIBUTING.md on changing a format", sh.Position().Index, l)
 				if sh.Position().Index%reopenEvery == 0 {
 					sh.Reopen()
@@ -55,7 +58,7 @@ func TestAnEntryHasTheSameResultInEveryRelease(t *testing.T) {
 }
 
 // describeOutcome returns an entry's result, and a digest of what the shard then holds.
-func describeOutcome(t *testing.T, sh *storetest.Shard, res batch.Result) string {
+func describeOutcome(t *testing.T, sh *storetest.Shard, entry []byte, res batch.Result) string {
 	streams, err := sh.Select(nil, []*labels.Matcher{batch.EveryStream()}, max(sh.Floor(), 0), math.MaxInt64)
 	require.NoError(t, err)
 	var facts []string
@@ -82,30 +85,113 @@ func describeOutcome(t *testing.T, sh *storetest.Shard, res batch.Result) string
 	for _, r := range res.Rejects {
 		rejects = append(rejects, fmt.Sprintf("%d/%t/%d", r.Index, r.Histogram, r.Cause))
 	}
-	return fmt.Sprintf("fenced=%t refs=%x rejects=%v holds=%x", res.Fenced, res.Refs, rejects, digest[:6])
+	outcome := fmt.Sprintf("fenced=%t refs=%x rejects=%v holds=%x", res.Fenced, res.Refs, rejects, digest[:6])
+	if batch.IsStep(entry) {
+		outcome += fmt.Sprintf(" on=%t try=%d", res.Step.OK, res.Step.Try)
+	}
+	return outcome
 }
 
-// logMaker makes up a primary's entries of every kind, with late samples, conflicts, old refs and old fences.
+// logMaker makes up a primary's entries, with late samples, conflicts, old refs and old fences.
 type logMaker struct {
 	*rand.Rand
 	sh   *storetest.Shard
 	now  int64
 	refs []batch.Ref
+	t    *testing.T
+	log  []byte
 }
 
-func makeLog(t *testing.T) (log []byte) {
-	m := logMaker{Rand: rand.New(rand.NewPCG(1, uint64(level.Newest))), sh: storetest.New(t), now: 1_000_000}
+func makeLog(t *testing.T) []byte {
+	m := logMaker{Rand: rand.New(rand.NewPCG(1, uint64(level.Newest))), sh: storetest.New(t), now: 1_000_000, t: t}
 	for range 200 {
-		m.now += 1000
-		entry := m.next()
-		res := m.sh.Entry(entry)
-		m.refs = append(m.refs, res.Refs...)
-		log = fmt.Appendln(log, base64.StdEncoding.EncodeToString(entry), describeOutcome(t, m.sh, res))
+		m.add(m.next())
 	}
-	return log
+	for range 200 {
+		m.add(m.nextGrown())
+	}
+	m.addPostponedSwitch()
+	return m.log
+}
+
+func (m *logMaker) add(entry []byte) {
+	res := m.sh.Entry(entry)
+	m.refs = append(m.refs, res.Refs...)
+	m.log = fmt.Appendln(m.log, base64.StdEncoding.EncodeToString(entry), describeOutcome(m.t, m.sh, entry, res))
+}
+
+func (m *logMaker) stamped(entry []byte) []byte {
+	stamp := batch.Stamp{Fence: m.sh.Fence(), Salt: 77, MetadataCapacity: 1 << 20}
+	return stamp.Append(nil, entry)
+}
+
+// nextGrown mixes the entries of level.Grown with the others.
+func (m *logMaker) nextGrown() []byte {
+	switch m.IntN(12) {
+	case 0, 1, 2, 3:
+		return m.stamped(m.packedFloats())
+	case 4, 5:
+		return m.stamped(m.revision())
+	case 6:
+		first := batch.SlotRange{End: 1 + m.Uint32N(10)}
+		return (&batch.Upkeep{Floor: m.now - 60_000, Sweep: m.sh.Sweeps() + m.Uint64N(2), Part: first}).Append(nil)
+	case 7:
+		rest := batch.SlotRange{First: 1 + m.Uint32N(10), End: math.MaxUint32}
+		return (&batch.Upkeep{Floor: math.MinInt64, Sweep: m.sh.Sweeps() - m.Uint64N(2), Part: rest}).Append(nil)
+	case 8:
+		return batch.News([]placement.Pod{placement.NewsOfRecall(m.Uint32N(8))})
+	}
+	return m.next()
+}
+
+// packedFloats has a value of each code, mostly for series that are still live.
+func (m *logMaker) packedFloats() []byte {
+	m.now += 1000
+	var p batch.Packer
+	for range 8 {
+		whole := float64(m.Uint64() >> m.IntN(64))
+		values := []float64{whole, whole, -whole, whole / 1e3, whole / 1e6, whole / 1e9, 1, 1, m.Float64(), math.Float64frombits(value.StaleNaN)}
+		recent := m.refs[len(m.refs)-12:]
+		p.Float(recent[m.IntN(len(recent))], m.now-[]int64{0, 0, 0, 1000, 70_000}[m.IntN(5)], values[m.IntN(len(values))])
+	}
+	return p.Append(nil)
+}
+
+// revision has a rule's samples, and those by which a repair replaces them.
+func (m *logMaker) revision() []byte {
+	var b batch.Builder
+	for range 3 {
+		lset := labels.NewBuilder(labels.FromStrings("__name__", "recorded", "pod", fmt.Sprint(m.IntN(2))))
+		if n := m.IntN(3); n > 0 {
+			lset.Set(batch.StreamLabel, batch.RevisionStream(n))
+		}
+		b.Float(b.Define(lset.Labels()), m.now/10_000*10_000-m.Int64N(2)*10_000, float64(m.IntN(3)))
+	}
+	return b.Append(nil)
+}
+
+// addPostponedSwitch has the shard coordinate a move of its own metric. A write after each step shows whether the metric is frozen.
+func (m *logMaker) addPostponedSwitch() {
+	grid := widen.Grid{Metric: "m", Shape: placement.Shape{Bands: 1, Rows: 1}, Shards: []cluster.ShardID{1}}
+	m.add(batch.Step(widen.Entry{Step: widen.Plan, Metric: "m", Move: &widen.Move{Sources: []cluster.ShardID{0}, To: &grid, Retries: true}}))
+	grid.Version = widen.Version{Generation: 1, Plan: m.sh.Position()}
+	for _, e := range []widen.Entry{
+		{Step: widen.Freeze}, {Step: widen.Postpone}, {Step: widen.Decide}, {Step: widen.Thaw}, {Step: widen.Thaw, Try: 1},
+		{Step: widen.Freeze, Try: 1}, {Step: widen.Thaw, Try: 1}, {Step: widen.Postpone, Try: 1}, {Step: widen.Thaw, Try: 2},
+		{Step: widen.Freeze, Try: 2}, {Step: widen.Decide, Try: 2}, {Step: widen.Postpone, Try: 2}, {Step: widen.Release}, {Step: widen.Finish},
+	} {
+		e.Metric = "m"
+		e.Version = grid.Version
+		if e.Step == widen.Freeze {
+			e.Move = &widen.Move{Sources: []cluster.ShardID{0}, To: &grid, Retries: true}
+		}
+		m.add(batch.Step(e))
+		m.add(m.stamped(m.packedFloats()))
+	}
 }
 
 func (m *logMaker) next() []byte {
+	m.now += 1000
 	stamp := batch.Stamp{Fence: m.sh.Fence(), Salt: 77, MetadataCapacity: 1 << 20}
 	switch m.IntN(25) {
 	case 0, 1, 2, 3, 4:
