@@ -105,7 +105,8 @@ func (cmd widenCmd) await(c console, move controlapi.MetricMove) (controlapi.Wid
 			seen = time.Now()
 		case time.Since(seen) > cancelledAfter:
 			return controlapi.WidenedMetric{}, fault.Refused("the move was cancelled, and %s stays where it was with all its samples. "+
-				"A deletion cancels a move, and so does a new shard whose node is short of disk or near its series limit. The nodes log the cause; give the command again", move.Metric)
+				"A deletion cancels a move, and so does a missing or damaged object in the bucket, or a new shard whose node is short of disk or near its series limit. "+
+				"The nodes log the cause; give the command again", move.Metric)
 		}
 	}
 	return controlapi.WidenedMetric{}, errors.New("the move goes on; `tidemark status` shows it, and --cancel calls it off")

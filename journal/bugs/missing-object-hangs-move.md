@@ -13,3 +13,7 @@ A panic in a source's copy would have ended each primary in turn. None is known,
 **Cost.** An outage of a source or a target for over a minute now throws the copy away.
 
 **Test.** `TestCallsThatKeepFailingEndAMoveOnlyBeforeItsSwitch` and `TestAPanicInACopyFailsOnlyTheCopy`.
+
+**It came back.** [A later change](../moves-that-end.md#an-overload-blocked-its-own-cure) took the minute's limit away, so that an overload would not cancel a move, and turned the test round with it. The release's run of old cases found the hang again.
+Now the cause decides, and no clock: an object that is missing or damaged cancels the move at once, and a bucket that does not answer is waited for. The case ends after 5 s.
+`TestAMoveThatNeedsAMissingObjectMakesWayForOthers` has the outcome. An object that goes between its copy and the count still holds the move, until it is back or `widen --cancel`; `status` names it.

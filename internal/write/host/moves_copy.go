@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/objects"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -47,7 +48,11 @@ func (h *Host) serveSlice(ctx context.Context, data []byte) ([]byte, error) {
 	for _, targets := range inStep(req.Targets) {
 		c := &metricCopy{h: h, ctx: ctx, req: req, source: sh, targets: targets}
 		err := h.readForMove(req.Shard(), c.run)
-		if err != nil && !errors.Is(err, errOvertaken) {
+		switch {
+		case objects.IsLasting(err) && !req.Move.Salvages: // No retry helps, and other metrics need the move's place.
+			h.giveUpCall(req.Move.To.Metric, err)
+			targets[0].Failed = true
+		case err != nil && !errors.Is(err, errOvertaken):
 			return nil, fault.Refused("%w", err)
 		}
 	}
