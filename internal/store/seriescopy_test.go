@@ -119,8 +119,13 @@ func TestACheckpointHasTheSeriesOfItsInstantThoughEntriesGoOn(t *testing.T) {
 	b := &busyShard{Shard: emptyShard(t), t: t, r: suite.Rand(t), now: 1e6, everLive: map[segment.Key]bool{}}
 	b.write(1)
 	var inPieces, withEarlierLabels int
-	for round := range 14 {
-		b.withPairs = round >= 11
+	var published *snapshot
+	for round, withPairs := 0, 0; withPairs < 3; round++ {
+		require.Less(t, round, 40, "only %d checkpoints took labels over", withEarlierLabels)
+		b.withPairs = round >= 11 && withEarlierLabels > 7
+		if b.withPairs {
+			withPairs++
+		}
 		b.sweep()
 		b.write(1)
 		b.sweep()
@@ -137,7 +142,9 @@ func TestACheckpointHasTheSeriesOfItsInstantThoughEntriesGoOn(t *testing.T) {
 				inPieces++
 			}
 		})
-		if c.earlier.SetBytes > 0 {
+		mayTakeOver := published != nil && published.erased == c.erased && published.renewals == c.renewals
+		require.Equal(t, mayTakeOver, c.earlier.SetBytes > 0, "round %d", round)
+		if mayTakeOver {
 			withEarlierLabels++
 		}
 		p, err := b.save(c)
@@ -150,10 +157,10 @@ func TestACheckpointHasTheSeriesOfItsInstantThoughEntriesGoOn(t *testing.T) {
 		b.requireRetiredToBeKnown(want)
 		if round%4 != 1 { // Labels must be taken over from the published checkpoint, not from the last.
 			require.NoError(t, (&Checkpoint{position, b.Shard, &p}).Publish())
+			published = c.snapshot
 		}
 	}
 	require.Greater(t, inPieces, 15)
-	require.Greater(t, withEarlierLabels, 7)
 }
 
 func TestTheLabelsOfADeletedSeriesAreNotTakenOver(t *testing.T) {
