@@ -47,16 +47,18 @@ func TestTheFetchesOfAWorkShareItsBytes(t *testing.T) {
 }
 
 func TestARecallThatWritesWaitForDoesNotQueueForACore(t *testing.T) {
-	const series = 100_000
+	const series, atOnce = 100_000, 2000 // Under the race detector, one entry of all may never commit in time.
 	cores := sched.New(1)
 	r := newRig(t, 1, 1, func(cfg *Config) { cfg.Cores = cores })
 	r.control.edit(useKeys)
 	r.write()
-	var b batch.Builder
-	for i := range series {
-		b.Float(b.Define(labels.FromStrings("__name__", "m", "i", fmt.Sprint(i))), 1, 1)
+	for first := 0; first < series; first += atOnce {
+		var b batch.Builder
+		for i := range atOnce {
+			b.Float(b.Define(labels.FromStrings("__name__", "m", "i", fmt.Sprint(first+i))), 1, 1)
+		}
+		r.commit(batch.Entry{Data: b.Append(nil)})
 	}
-	r.commit(batch.Entry{Data: b.Append(nil)})
 
 	query := cores.Begin(sched.Rule)
 	require.NoError(t, query.Wait(t.Context()))
