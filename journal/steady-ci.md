@@ -81,3 +81,56 @@ That test now waits. But each of the last runs had failed on another test of the
 
 The load while clusters run fell from up to 190 to about 20, on 32 cores. The first two runs took 983 and 932 s, where the old order took 846 to 953. Neither had a failure of timing on the real clock.
 The first found two tests that new features had outdated, and the second [a rare fault on the simulated clock](rules-last-rows.md#a-restart-at-the-instant-of-a-question). Two runs do not show that it is steady.
+
+## A process that stalled itself
+
+CI refused a commit for four tests of `write/host` under the race detector. Three had a deletion refused, since their gateway "has just been paused". In the fourth, an entry of 589 kB took 39 s to apply, and one of 70 bytes took 0.2 s.
+The other stages had ended by about then, so the rule above could not have helped.
+
+**Cause.** The detector reads each fresh page of its shadow memory, and then writes it. The read maps the shared page of zeros, so the write must interrupt every core that the process runs on, and wait for them. A virtual machine makes that dear.
+The detector drops those pages again for each large allocation. The package's 90 parallel tests made 1.6 million faults, and 17% of their CPU on six cores was such waiting. CI ran 32 of them at once in one process, on 32 cores.
+
+| a small C program, µs for a page | 1 thread | 2 | 4 | 6 |
+|---|---|---|---|---|
+| writes it | 2.1 | 2.5 | 3.4 | 3.3 |
+| reads it, and then writes it | 4.3 | 29 | 27 | 32 |
+
+| those 90 tests, one run each | cores | time | in the kernel | faults | the large entry | writes logged as slow |
+|---|---|---|---|---|---|---|
+| one process | 6 | 33 s | 47 s | 1.6 million | | |
+| with `clear_shadow_mmap_threshold`, which keeps the pages | 6 | 37 s | 21 s | 0.5 million | | |
+| one process | 28, busy | 45 s | 57 s | 1.5 million | 1.69 s | 189 |
+| that option, and a process of four threads for each test, 12 at once: chosen | 28, busy | 50 s | 25 s | 1.3 million | 0.18 s | 55 |
+
+**The 39 s did not come back**, and no idle machine of 32 cores was at hand. So the mechanism is measured, but that it explains all of that run is an inference. The cure does not depend on it:
+no two tests share a process any more, and with it a collector, a scheduler or the detector's tables. The real clock's 17 packages also run last, alone. Their 486 tests passed in 147 s on six cores, 20 at once.
+
+**Wrong guesses.** That `bubble.Test` had left the process on one thread: the scheduler's trace shows the number restored. That applying gives way too often: it takes 0.6 s alone, and the top of its profile is the detector.
+
+## Tests that outlast a stall
+
+We then ran those packages' tests on six crowded cores, and stopped each process from outside. Besides `store/moves`, which ran only unstopped, that was:
+
+| stops | runs | tests that failed |
+|---|---|---|
+| 1 to 3 s, at a random moment and then about every 7 s | 2,122, under the detector | 23 |
+| 50 to 400 ms, for about half of the time | 1,224 of all but `gather`, under the detector | 1 more |
+| the same, for about four fifths of the time | 736 of the packages with no cluster, without it | 0 |
+
+| what failed | cure |
+|---|---|
+| 12 tests with deletions in `write/host`, among them the three that CI failed, and two in `api`: the gateway rightly refuses after a pause | They send it again, for that refusal alone. One went to the simulated clock. |
+| tests of the controller that gave a command or read the status during an election | They send it again if no controller leads, or wait for the status. |
+| a leader must stay, or halt a push, but the stall had unseated it | They set the scene again. `suite.WatchStalls` must show the stall, so a leader that leaves without one fails at once. The push needs only to have reached all nodes. |
+| a rebuild must begin within 60 s of changing leaders | It must begin within nine leaders, which is no more than fitted in that time. |
+| a scan that a test holds up seemed slow, took all 64 cores for helpers, and blocked the next read | the simulated clock |
+| a node tells of a failed sync only for two seconds | The test writes again until it is told. |
+| an entry of 100,000 series timed out at each try | 50 entries |
+| `TestNoPlanIsWrittenWhileAWitnessKnowsOfALaterOne`, once, on a slow disk | A fault of the product. Between a witness's beat and the next round, the planner wrote an empty version in place of the one that it should wait for. `MayPlan` now looks too. |
+
+`write/host` cannot use the simulated clock, since it has real sockets and timers of the kernel. Running a failed test again stays ruled out.
+
+Each changed test then passed 20 runs under such stops. We planted nine bugs in the fences, the hand-over, the move's retry, the shared scan and the recall, and the changed tests caught eight.
+The ninth, a gateway that does not learn the fence of its own deletion, passes `TestADeletionIsNotOvertakenByItsGatewaysLast` in its old form too.
+
+**Left.** `TestControllerIsReplaced` once ran out of its 60 s, when it was stopped again and again on a disk so busy that an election took up to 24 s.
