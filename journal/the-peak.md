@@ -66,3 +66,48 @@ The one run at full size was overloaded before its fault, and the three rules ca
 
 1. With queries raised until the nodes are half busy, does a zone leave and return with no failed query, a panel p99 within three times the normal one, and senders under 10 s behind?
 2. Does that hold at the estate's own peak: 170,000 queries a minute, a rollout, and a third of the senders catching up?
+
+Both ran 5f2e4b51 on new seeds, with 20 minutes of history and otherwise [the usual method](where-the-time-goes.md#method). Each is one run. Two and a half minutes or less into the timed part, one zone's two nodes
+were killed, and they started again a minute later. The runs ended over ten minutes after that.
+
+| | half busy | the estate's peak | must |
+|---|---|---|---|
+| flags | `--seed 5167 --queries 600000` | `--seed 2741 --queries 170000 --rollout --backlog 2m` | |
+| gateways; senders | 5; 3 | 3; 2 | |
+| nodes' machines busy before the fault | 48 to 60% | 49 to 74% | half |
+| failed queries | **326,518 of 8.4 million, or 3.9%** | **1,169 of 2.2 million, or 0.05%:** 89 panels, 919 rules and 161 ad hoc | no rule or established panel |
+| of those, while the zone was away | 0 | 0 | |
+| panel p99 of half a minute, ms: before the fault | 1,654 at best | 792 to 3,419 | |
+| while the zone was away | 1,089 and 1,845 | 343 and 1,227 | 3 times normal |
+| in the three minutes after its start | failed for two of them | 724 to 8,799 | 3 times normal |
+| the best half minute of the run | 73 | 37 | |
+| senders behind, s | 32 | 12 | 10 |
+| the nodes' logs were replayed, s after their start | 24 and 37 | 29 and 43 | |
+| every shard had three copies again, s after their start | 65 | 112 for one node, and over 163 for the other | 120 |
+| cores of all members | 35 to 39 | 30 | |
+| checked answers that differ | 0 of 638 | 0 of 543 | 0 |
+
+**Neither meets the musts, and neither spirals any more.** The earlier run fell 190 s behind and failed over a tenth of its queries, though with more load than either of these. So they do not measure the three rules' own gain.
+
+### Half busy: one starved gateway refuses its share
+
+Nearly all refusals came from two gateways, 262,000 and 69,000, and the other three refused about none. **Over two fifths of the failures came before the fault.** The first lost 40 to 62% of its cores to other guests
+for most of the run, which left it less than the 2.5 to 3 cores that its fifth of the load takes. The second refused only in the two minutes in which it lost 30 to 45%. The senders go round robin and never try
+another gateway, so that share was simply lost. Once neither was starved, three half minutes had a panel p99 of 73 to 86 ms and no failure.
+
+- The run does not show whether the zone's return alone would have failed a query. Refusals began again as its nodes started, at the starved gateway.
+- **Wrong guess.** We had suspected that touching new memory is charged as stolen time. This gateway lost 60% while it held 0.2 GB, before any query. Its memory grew afterwards, with its queue.
+- On that gateway, looking for the oldest waiting job took 4.3 s of 40 under the scheduler's one lock, since it walks the queue. That makes an overload a little worse, and was left.
+- Parsing took 7 to 13% of a gateway's CPU.
+
+### The estate's peak: the return costs more than the loss
+
+The rollout and the backlog took the nodes from 14 cores to 26. The survivors carried that. When the zone came back, all six machines were 78 to 88% busy for three minutes, and the nodes refused queries in four half minutes.
+On the survivors, applying took 28% of the CPU, serving reads 15%, and checkpoints and merges 10% each. The backlog was gone 165 s after it began to drain, and the last failure came as the rollout ended.
+
+- The nodes' anonymous memory rose from 13 GB to between 18 and 23, of the 26 GiB allowed, and fell to about 14 afterwards.
+- One returning node found 4,943 saved summaries, and the other none. Why was not traced.
+- Two of three gateways lost 24 and 34% of their cores over the run, and up to half at the peak. They refused nothing, but their waits are in every p99.
+- `cardinality` took 18 s for the 107 million series, as the run ended.
+
+So six machines hold the estate, with too little to spare for a zone's return within its peak. That is why the sizing gives such a user nine, which has not been run at the peak.
