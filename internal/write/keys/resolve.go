@@ -45,6 +45,7 @@ type Resolver struct {
 	// refs has an item for each sample of the frame: each entry's floats, and then its histograms.
 	refs   []batch.Ref
 	sent   []batch.Ref // parallel to refs
+	lines  []uintptr   // two for each of refs, which its search reads first
 	groups []group
 }
 
@@ -100,9 +101,9 @@ func (r *Resolver) Resolve(frame batch.Frame, sent *batch.Keys, tableOf func(ent
 	for i := range r.entries {
 		r.tables = append(r.tables, tableOf(i))
 	}
+	r.listLines()
 	r.prefetch(0)
 	for i, e := range r.entries {
-		r.prefetch(i + 1)
 		t, shard, firstHistogram := r.tables[i], uint32(frame[i].Shard), e.refs[0]+e.floats[1]-e.floats[0]
 		r.lookUp(t, shard, e.refs[0], firstHistogram, 0)
 		if firstHistogram < e.refs[1] {
@@ -159,8 +160,8 @@ func (r *Resolver) lookUp(t *Table, shard uint32, from, to, place int) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for i := from; i < to; i++ {
-		if (i-from)%ahead == 0 && i+ahead < to {
-			r.prefetchLocked(t, i+ahead, to)
+		if i%ahead == 0 {
+			r.prefetch(i + ahead)
 		}
 		sent := r.sent[i]
 		if sent.Provisional() {
@@ -190,25 +191,26 @@ func (r *Resolver) lookUp(t *Table, shard uint32, from, to, place int) {
 	}
 }
 
-// prefetchLocked fetches the cells of up to ahead samples.
-func (r *Resolver) prefetchLocked(t *Table, from, to int) {
-	var lines [2 * ahead]uintptr
-	some := r.sent[from:min(from+ahead, to)]
-	for k, sent := range some {
-		lines[2*k] = t.lineLocked(sent.Slot())
-		lines[2*k+1] = lines[2*k] + 64
-	}
-	lane.Prefetch(lines[:2*len(some)])
-}
-
-// prefetch fetches the first cells that an entry needs.
-func (r *Resolver) prefetch(entry int) {
-	if entry < len(r.tables) && r.tables[entry] != nil {
-		t, e := r.tables[entry], &r.entries[entry]
+// listLines sets lines. If a table moves before its turn, only the fetching is in vain.
+func (r *Resolver) listLines() {
+	r.lines = slices.Grow(wire.Reuse(r.lines), 2*len(r.sent))[:2*len(r.sent)]
+	for entry, t := range r.tables {
+		if t == nil {
+			continue
+		}
+		e := &r.entries[entry]
 		t.mu.RLock()
-		r.prefetchLocked(t, e.refs[0], e.refs[1])
+		for i := e.refs[0]; i < e.refs[1]; i++ {
+			line := t.lineLocked(r.sent[i].Slot())
+			r.lines[2*i], r.lines[2*i+1] = line, line+64
+		}
 		t.mu.RUnlock()
 	}
+}
+
+// prefetch fetches the cells of up to ahead samples, whichever entries they are in.
+func (r *Resolver) prefetch(from int) {
+	lane.Prefetch(r.lines[min(2*from, len(r.lines)):min(2*(from+ahead), len(r.lines))])
 }
 
 func (r *Resolver) miss(i int, instead batch.Ref) {
