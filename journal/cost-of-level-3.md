@@ -119,3 +119,74 @@ Nothing failed, and no answer differed.
 | loading the history, s | 60, 52, 43 | 23, 23, 24 |
 
 **It still takes 13% more cores.** Most of that is [in the writes](gateway-path.md): keys explain a part, and the rest was not traced. The history loaded sooner, so this build held a sixth fewer of its samples, which may flatter its memory and its queries.
+
+## Where the 13% goes
+
+**Keys are enough to explain it, and two small gains take back only a few percent.** The figures are from a busy machine, on four shared cores, so they give shares and not cores at full load.
+0.5.0 and "docs: remove the rows of an import's ledger" ran at the same time, both built with `-pgo=off`, and `perf record -e cpu-clock -g` watched both for the same 40 s. This is one run.
+
+```sh
+tidemark-bench compare --scale 0.05 --seed 11 --past 0s --history 10s --warmup 20s --duration 100s --up-arg=--shards=64 --tidemark PROGRAM
+```
+
+| ns of CPU for each sample written | 0.5.0 | later |
+|---|---|---|
+| **the gateway** | 800 | 1,110 |
+| decoding series, which now includes their keys and shards | 127 | 245 |
+| building entries, which now includes the checks | 44 | 78 |
+| snappy | 76 | 69 |
+| queries | 101 | 109 |
+| **the three nodes** | 1,170 | 2,340 |
+| resolving keys | 0 | 135 |
+| packing the resolved samples again | 0 | 48 |
+| reviewing the counts of series | 0 | 35 |
+| storing scrapes | 363 | 488 |
+| appending to the log | 77 | 249 |
+| queries | 89 | 98 |
+
+- At 3 million samples a second, the gateway's first two rows would add 0.46 cores, and the nodes' first two 0.55. The gaps at full load are 0.3 and 0.5, on a quicker machine. So the earlier estimate of 0.3 cores for the nodes' keys was probably low.
+- The review takes 15 ns a series, and its rate is bounded. At full load that is about 0.02 cores.
+- The log's row, and most of what the table leaves out, are system calls and wake-ups. [A light load pays for the tick](gateway-path.md#the-tick), so these say nothing of full load.
+- The store's row is unsettled. In a run at twice the scale, whose senders fell behind, the later build took 8% less there than 0.5.0.
+- Three runs at scales of 0.1 and 0.15 fell behind, on shared cores and a shared disk, and timed late samples instead. The review then took 6 to 14% of the nodes' CPU.
+
+Profiles of the whole estate on six nodes, with queries, show no one cause for its ingest either. Applying entries takes 4.5 cores, of which 1.3 wait in the store's fetching ahead.
+The gateways' writes take 2.2, checkpoints 0.8, merging files 0.7, keys and packing 0.6, and the log 0.6. **No small change gets from there to 6.**
+
+### Fetching keys' cells across entries
+
+A primary fetched 16 cells ahead within an entry, and the next entry's first 16 on top of those. The estate's entries have about 20 samples. It now lists a frame's addresses first, and fetches 16 at a time whatever entries they are in.
+
+Separate runs of `BenchmarkResolve` could not tell the two apart. The old code took 148, 167 and 118 ns a sample for `fleet`, and the new 152, 122 and 120. For `estate` they took 212, 155 and 138, against 138, 181 and 163.
+So both ran in one process, taking that benchmark's frames in turn, on the new seed 8231. The figure is the time that a tenth of 120 frames beat.
+
+| ns a sample, each run | before | after |
+|---|---|---|
+| `fleet` | 93, 142, 80 | 83, 132, 71 |
+| `estate` | 213, 185, 134 | 197, 168, 126 |
+| `fleet`, on huge pages | 76, 89, 75 | 70, 78, 67 |
+| `estate`, on huge pages | 173, 116, 188 | 153, 104, 163 |
+
+That is 6 to 13% of resolving, or about 0.03 cores at full load by arithmetic. It was not timed in a cluster.
+
+| tried | result |
+|---|---|
+| fetching for 1, 2 or 4 samples at a time, so that searching overlaps the wait | On small pages, one at a time was up to 41% slower than the old code, and four about the same. On huge pages, two and four were about as quick as 16 |
+| passing over a search's first three cells without a branch | 120, 176 and 155 ns for `fleet` against 124, 105 and 132 without it, and about twice as slow for `estate`. Those were separate, noisy runs |
+
+**Wrong guess.** We took the wait to be a full queue of misses. Huge pages save more than any order of fetching, so it is probably finding the pages.
+
+### The compiler's profile
+
+`default.pgo` was older than keys and packed entries. The new one merges the estate's profiles from all members with those of Harborline at scales of 0.07 and 0.15, which make up a little over a quarter of it.
+Both builds ran at the same time, without the change above, with `--scale 0.05 --seed 8231 --history 4s --warmup 20s --duration 60s` and 32 shards. No checked answer differed, of 8 in each run.
+
+| seconds of CPU in 50 s, each run | the old profile | the new |
+|---|---|---|
+| the gateway, in the program | 7.33, 7.92, 7.11 | 7.24, 7.59, 6.99 |
+| the nodes, in the program | 14.33, 17.18, 15.44 | 14.07, 16.94, 15.26 |
+| the gateway, in the kernel | 2.61, 2.32, 2.31 | 2.26, 2.34, 2.12 |
+| the nodes, in the kernel | 5.78, 6.52, 6.84 | 5.83, 6.47, 7.00 |
+| cores, as the benchmark reports them | 0.60, 0.66, 0.65 | 0.59, 0.67, 0.64 |
+
+The program's own time is 1 to 4% less in every pair. The benchmark's cores do not show that, and were higher in one. The estate was not timed with the new profile.
