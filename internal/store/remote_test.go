@@ -102,9 +102,13 @@ func TestOldSamplesLeaveTheDiskAndAreReadThroughTheCache(t *testing.T) {
 		a := newArchive(t, 3, store.Options{})
 		require.Zero(t, a.Usage().Samples)
 		require.Less(t, a.Usage().Bytes, a.Remote().Usage().Bytes/50)
+		a.bucket.OnOpen(func(context.Context) error { // If it answered at once, the read might never have to wait.
+			time.Sleep(time.Millisecond)
+			return nil
+		})
 		a.requireWhole()
 		require.Positive(t, a.waits.Load())
-		synctest.Wait()
+		time.Sleep(time.Second) // for what is read ahead
 		requests := a.bucket.Requests()
 		a.requireWhole()
 		require.Equal(t, requests, a.bucket.Requests())
