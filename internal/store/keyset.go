@@ -8,6 +8,9 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// A series that retires and comes back is listed once for each of its lives. A selection keeps those that it has given out in a
+// keySet, so that it gives none twice and no query counts its samples twice.
+
 // keySet is a set of series, each with the time of its oldest sample. Nearly every search in it finds nothing, which a
 // small filter tells without a visit to the list. The zero value is empty.
 type keySet struct {
@@ -69,7 +72,8 @@ func (s *keySet) probe(key segment.Key) *uint32 {
 	}
 }
 
-// keepUpTo drops the series whose oldest sample is after t, unless they are too few to be worth the work.
+// keepUpTo drops the series whose oldest sample is after t, unless they are too few to be worth the work. A selection goes from
+// new listings to old ones, and calls it once all that remain end by t.
 func (s *keySet) keepUpTo(t int64) {
 	gone, n := func(k keyedTime) bool { return k.oldest > t }, 0
 	for _, k := range s.list {

@@ -14,6 +14,13 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// This file runs a query until an attempt needs no revision. An attempt may rest on a guess: that the map stays, that a summary can
+// be used, that the samples fit in memory. If that proves wrong, the query runs again in a safer way, and gives no wrong answer.
+//
+// A split divides a query into leaves, which the shards evaluate, and the rest. Its mode says how much it assumes about the series,
+// and split.Termwise assumes least. A slice is a part of the range, and large queries take turns with theirs. Marks say where a
+// native histogram's counter resets. They matter only for Prometheus' warning about a sum of histograms that disagree on that.
+
 // cautiousFor is how long a text keeps a more cautious split, before the usual one is tried again.
 const cautiousFor = 10 * time.Minute
 
@@ -107,7 +114,7 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 	case errors.Is(cause, gather.ErrMoved): // Nothing that was read under the old map holds.
 	case errors.Is(cause, overtaken):
 		r.e.overtaken.Inc()
-	case errors.Is(cause, wrongSplit) && r.q.mode != split.Termwise:
+	case errors.Is(cause, wrongSplit) && r.q.mode != split.Termwise: // Try the mode that assumes less.
 		r.q.refuted.Store(r.e.cfg.Now().UnixMilli())
 		r.marks = nil // They are by the sites of this split.
 		if r.q, err = r.e.split(r.req, r.q.mode.Next()); err != nil {
@@ -117,11 +124,12 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 			return err
 		}
 	case fault.KindOf(cause) == fault.KindLimit && r.q.ForResets && !r.lenient:
+		// The raw samples do not fit, and were wanted only for that warning. The shards sum them, and it is looked for apart.
 		r.lenient = true
 		if r.q, err = r.e.split(r.req, split.Plain); err != nil {
 			return err
 		}
-	case errors.Is(cause, tooWide) || (r.mayFitInTurns(cause) && !r.memory.inTurn):
+	case errors.Is(cause, tooWide) || (r.mayFitInTurns(cause) && !r.memory.inTurn): // Wait for a turn, and go slice by slice.
 		if fault.KindOf(cause) == fault.KindLimit {
 			r.narrow(r.tried)
 		}
