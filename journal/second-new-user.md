@@ -102,3 +102,28 @@ The draw was `git ls-files '*.go' | grep -v _test.go | shuf -n 15 --random-sourc
 I then looked up the callers and the tests' names, and ran no experiment. Nothing there contradicted the eleven. My guess for `lease.go` was too vague: the lease keeps two replicas' scrapes out of one stream.
 Five of the eleven have under 60 lines, and two of the three files with over 200 failed. All four failures had one cause: words that are defined in another file or package.
 Those four now define their words and give examples. No fresh reader has tried them, so there is no second count.
+
+## Fifteen more
+
+Another reader, who knew nothing of the code, drew with `yes 4471` in the same way, and marked each file before looking at its callers. **That reader could follow 12 of 15. The goal of 13 is missed again.**
+
+| file | what I took it to do, and to prevent | followed |
+|---|---|---|
+| `store/head/strips.go` | Gives each series a lane in a strip, and frees strips whose series have retired. A serial keeps an old name from reading the strip that took its number. | yes |
+| `read/gateway/engine/loop.go` | Runs a query again in another way until an attempt holds, so that a wrong guess gives no wrong answer. I could not follow half of the ways: marks, turns, `Termwise`, `ForResets` and `lenient` are not explained. | **no** |
+| `api/lookup.go` | Serves the look-ups of series, labels and metadata as Prometheus does. It bounds selectors and patterns, so that one request cannot tie up a gateway. | yes |
+| `rpc/socket_darwin.go` | Sets a socket option to 5 on macOS. For the reason it points to another file. | **no** |
+| `write/replica/shard.go` | Holds a node's state for one shard, and works out what each event calls for. A copy that may have lost data answers nothing until it is trusted, and a dropped member's leases lapse first. | yes, but it is dense |
+| `write/host/moves_audit.go` | Counts a moving metric's samples on its old and new shards. A move whose copy lacks or changes one does not switch. | yes |
+| `write/remotewrite/tape.go` | Keeps a request's body in compressed pages, in memory and then in a file. A huge write cannot run a gateway out of memory. | yes |
+| `store/keyset.go` | Is a set of series with a filter in front. Nothing says who needs it, or what goes wrong without it. | **no** |
+| `wire/wire.go` | Encodes and decodes the primitives of frames. Damaged input causes no panic and no huge allocation. | yes |
+| `read/shared/partial/moments.go` | Keeps a mergeable mean and spread for `stddev` and `stdvar`. A small spread does not cancel, and the order of merging does not show. | yes; I took the constants of `tailOf` on trust |
+| `write/route/keyer.go` | Finds a series' key and shard from the labels that changed since the last. Where in doubt it takes the slow way, so no sample gets another series' or tenant's key. | yes |
+| `rpc/syscall_other.go` | Uses ordinary system calls on macOS and under the race detector. The detector then reports no false race between sender and receiver. | yes |
+| `bucket/object/objecttest/s3.go` | Starts a real S3 server on loopback for tests. Dummy credentials keep the SDK from looking for real ones. | yes |
+| `api/promjson/points_other.go` | Takes no points, so the general encoder writes them all. The program builds on processors that lack the fast path. | yes, from its build tag; it has no comment |
+| `bucket/chain/spare.go` | Reads and mends the two copies of each manifest. One damaged object does not take a restore back, and a timeout does not pass for damage. | yes |
+
+I looked up the callers of those three and of `points_other.go`, whose callers bore me out. The three now give their purpose and define their words. No fresh reader has tried them.
+Two of the twelve have under 15 lines.

@@ -311,3 +311,58 @@ The fixes since 66e5088 were switched off in 57 ways, one at a time, and the tes
 No test shows that a leader logs commits while every one of its rounds makes a map version.
 
 Every test that a row of the README's known issues names exists and calls `knownbug.Open`, and every such test has a row. Two rows have no Go test, and say so. Each bug that the last testers reported has a file in bugs/.
+
+## From 0.5.0 to the next release
+
+A model that wrote none of them read every change to a test from 5f2e4b51 to 57763fca. From 18c31d7c (0.5.0) it traced each test whose name has gone, and read the changes to the 15 files that lost most lines.
+In most others that lost over ten lines it read the lost assertions only. **No assertion had to be restored. One test of cost follows a weaker rule, and CI skips two tests that need 0.5.0's program.**
+
+### Tests that were made to outlast a stall, and the ledger's
+
+| test | verdict | fails if |
+|---|---|---|
+| `TestALostNodeIsRebuiltThoughLeadersKeepChanging` | As strict. It allows eight leaders where it allowed a minute | each leader counts the absence anew |
+| `TestLeaderStaysWhileNoControllerHearsANode` | As strict. It starts again only after a measured stall of 0.5 s | a leader hands over though no other hears a node |
+| `TestAMoveBeginsThoughItsFirstShardIsChangingItsPrimary` | As strict | the plan is sent once |
+| the half push, and the controller's tests with `whenLed` or `awaitNote` | The same assertions. They no longer fail on an election that has no cause, which was not their subject | not planted |
+| the two of `TestADeletionThatFailedSparesWhatFollows…` | As strict. Without fences both pass, as their old forms do, since the ticket has expired | tickets never expire (the first); fences are gone too (both) |
+| `TestADeletionThatIsHeldUp…`, `TestASlowDeletionGivesWay…` | As strict. A command is sent again only if the gateway itself says that it was paused | there is no fence |
+| `TestAWriteThatIsHeldUp…`, `TestAWriteThatIsGivenUpUnnoticed…` | As strict. The held write is still sent once | a write passes any deletion |
+| the two of `TestAWaitingWritePasses…` | As strict | a write passes no deletion |
+| `TestARecallThatWritesWaitForDoesNotQueueForACore` | As strict, with the same series | the recall queues |
+| `TestFailedFsyncIsNeverAcknowledged` | As strict. Every try must go unacknowledged, and only the report of the trouble is awaited | not planted |
+| the three tests of shared scans | The same, on a simulated clock | a scan serves another function or aggregation; a write is overlooked; a cancelled scan's result is taken |
+| `TestACheckpointHasTheSeriesOfItsInstant…` | Stricter: it says in each round whether labels are taken over | not planted |
+| the three known bugs of the ledger | Ordinary tests now, on real processes. The one for a deletion does not stop shard 0, but requires that the ledger is still there | the mark overlooks a deletion, or an accepted loss; a resumed run compares only a sample |
+| `TestAResumedImportDoesNotCompareTheSeriesOfItsStoredBlocks` | As exact, for **a weaker rule on cost.** The old test also bounded the queries for samples that are stored and not listed. That demanded the sampling which missed a rival, and such series now [take a query each](import-at-the-clusters-speed.md#a-ledger-must-prove-itself) | a resumed run looks 20 minutes back |
+
+`.ci/run` has the same 22 packages under the race detector as at 5f2e4b51, and all 19 of 0.5.0. Its new function runs each test, fuzz seed and example, and a race planted in a package that is not the last failed the stage.
+
+### Tests that have gone or shrunk since 0.5.0
+
+| tests | verdict |
+|---|---|
+| the exact quota: probation, eviction, series that are due | Gone with their mechanism. The promise has headroom now, and the new tests hold it to its exact bounds. Concurrent writers, outages, ends and backlogs each have a successor |
+| a node's limit (`write/quota`) | Moved, with the same names and bounds, and now on a real store. The tests of the periodic count went with it |
+| those for level 1: plain sums, former summaries, consensus, rules and the simulator before a finalize | Gone with that level. The simulator keeps the case of a view with no arbiters |
+| a move's retries | Stricter: no failing call ends a move |
+| known bugs of rules, leases, pairs, manifests and patterns | Each that was fixed has an ordinary test |
+| `BenchmarkNeighbour`, and the tests of rates, matchers, deletions and empty buckets | Moved |
+
+No added skip hides an older test. `suite.Large` runs in CI, which sets `TIDEMARK_FULL` and installs `helm`. The skips for `-estate`, `-estate-scale` and `-held-series` are measurements.
+But CI gives `-previous` to three tests by name, and so **skips `TestFaultsCostNoPageAndNoRecordedSampleWhileReleasesAreMixed` and `TestTwinsOfAnEarlierReleaseStayAlike`.**
+The first is a fault test that **has left CI:** abed03b6 put it in, and 5248407f took it out two minutes later. It fails now and then by what is taken for [a bug of 0.5.0](bugs/turn-passes-unsent.md), so it is not put back.
+The second was never there. Each was run once at 57763fca with 0.5.0's program, and passed.
+
+### The ledger on real processes
+
+Each first run was failed or killed partway. After the second, an exact query counted every sample of the blocks, in all 19 cases. These are single runs of 48,000 to 256,000 samples.
+
+| between the runs | the second passed over |
+|---|---|
+| nothing; a metric is widened; a drop rule is removed, which imports ignore | all that was listed |
+| six nodes: shard 0's three are killed, and 9 of 20 deletions succeed meanwhile | nothing |
+| six nodes: three lose their disks, and the loss is accepted; the default tenant and another | nothing |
+| a deletion: before a widening, after one, of one minute of one series, before every member restarts, or before 40 deletions of another tenant | nothing |
+| the command is paused for a deletion, goes on for 0, 1.2, 2.5 or 5 s, and is killed | 0, 0, 16,000 and 64,000 samples, all written after the deletion |
+| both replicas of a pair are unfinished, with and without names, and with and without a deletion | what was listed, or nothing after the deletion. Each scrape shows once, and `dedup=false` shows both |
