@@ -111,3 +111,7 @@ On the survivors, applying took 28% of the CPU, serving reads 15%, and checkpoin
 - `cardinality` took 18 s for the 107 million series, as the run ended.
 
 So six machines hold the estate, with too little to spare for a zone's return within its peak. That is why the sizing gives such a user nine, which has not been run at the peak.
+
+## A third question
+
+The sizing gives nine nodes to an estate that has such rollouts. Do they carry a zone's loss and return within the peak, with no failed query?
