@@ -134,3 +134,34 @@ Each changed test then passed 20 runs under such stops. We planted nine bugs in 
 The ninth, a gateway that does not learn the fence of its own deletion, passes `TestADeletionIsNotOvertakenByItsGatewaysLast` in its old form too.
 
 **Left.** `TestControllerIsReplaced` once ran out of its 60 s, when it was stopped again and again on a disk so busy that an election took up to 24 s.
+
+## A search before the release
+
+`go test -count=1 ./...` passed three times running, and none failed. The goal was ten, for which there was no time. The machine's load was mostly 100 to 200 on its 32 cores, and the other checks below ran beside these runs.
+The product's packages were already compiled, and `-pgo=off` was set, so these times do not show that a first run ends within 15 minutes.
+
+| commit | cores | time | CPU seconds | |
+|---|---|---|---|---|
+| 26333e0a | 4 | 12:59 | 2,770 | The tests themselves took 2,410. There was no browser, so the page's tests were skipped. |
+| b5aa1302 | 3 | 18:54 | 2,700 | likewise, without vet, and with the copy of testify named below |
+| 68f5d0f5 | 4 | 13:59 | 2,970 | with the browser |
+
+The dearest packages of the first run, in CPU seconds, were `e2e/operate` (390), `e2e` (279), `read/gateway/engine` (152), `e2e/bucket` (149), `rules/ruler` (145) and `store` (139).
+
+No test failed by chance in these runs either, on two to four cores:
+
+| with `TIDEMARK_FULL=1` | runs |
+|---|---|
+| each package of `e2e`, and `bench/chaos`, `cli` and `web` | 2, but 3 of `e2e/rules` and 1 of `e2e/upgrade` |
+| each test of real clusters in the new files on imports, promoted attributes and moves | 12 to 20 |
+| the page's tests, and the newest stored folders | 3 and 10 |
+| the 194 other tests that were new or changed since 18c4de80, but for those of `write/host`, and a dozen older ones, with a process for each run | 9,119 in all; the dearest only two or three times |
+
+Passes say little about a failure in a hundred, so a copy of testify again logged how near each comparison came to its bound. Older tests that take over half a second gave too few values for that.
+
+| test | finding | change |
+|---|---|---|
+| `TestACheckpointHasTheSeriesOfItsInstantThoughEntriesGoOn` | It needed eight checkpoints that take labels over. Its seed gave eight each time, and eight other seeds gave four to six. | It goes on until it has eight, and checks in each round that labels are taken over exactly when they may be. It passed with 16 seeds. A first try, with more rounds and fewer empty series, failed 6 of 12. |
+| `TestOldSamplesLeaveTheDiskAndAreReadThroughTheCache` | It needs one wait for the bucket, and had as few as two, by the order of goroutines. | The bucket takes a simulated millisecond. |
+| `TestAClusterThatHistogramsCrashedStarts` | One wait took 93 of its 150 s on two crowded cores, and 36 s when the test ran by itself there. | none; only the full suite has it |
+| `TestThePageFindsAnUnknownMetricGraphsItAndZoomsIn` | The zoom's end was up to 15 s off, of 20. A step of 15 s and a pixel would explain 17. | none |
