@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/native"
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/evidence"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/shardfile"
@@ -24,6 +25,8 @@ const (
 	minReach, maxReach = 5 * 60_000, 4 * 3600_000
 	// maxWindowed bounds the samples that one entry's windows have loaded.
 	maxWindowed = 1 << 20
+	// maxWindows bounds their number. Reading one sample of a block takes room for all, so a resend of many series would fill the heap.
+	maxWindows = maxWindowed / block.MaxSamples
 	// maxShift bounds the samples that an insertion moves in a window. Past it the window is cut short.
 	maxShift = 4096
 )
@@ -63,6 +66,9 @@ func (ws *windows) of(slot uint32) *window {
 	}
 	w := ws.bySlot[slot]
 	if w == nil {
+		if len(ws.bySlot) == maxWindows {
+			ws.reset()
+		}
 		if ws.bySlot == nil {
 			ws.bySlot = map[uint32]*window{}
 		}
