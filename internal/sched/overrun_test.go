@@ -37,3 +37,26 @@ func TestSlowTurnsMakeRoomOnlyOnIdleCores(t *testing.T) {
 		})
 	}
 }
+
+// In a storm the lock of the cores has a queue. If a wait there made room for another worker, the queue would feed itself.
+func TestAWorkerThatWaitsToHandInItsTurnMakesNoRoom(t *testing.T) {
+	for name, handIn := range map[string]func(*Worker){
+		"for good":     (*Worker).End,
+		"for the next": func(w *Worker) { assert.NoError(t, w.Wait(t.Context())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			process := simulated(1)
+			w := process.Begin(Fresh)
+			require.NoError(t, w.Wait(t.Context()))
+			var working sync.WaitGroup
+			defer working.Wait()
+			process.mu.Lock()
+			defer process.mu.Unlock()
+
+			time.Sleep(stuck)
+			require.Equal(t, 2, process.placesLocked(1), "a turn that is really stuck makes room")
+			working.Go(func() { handIn(w) })
+			require.Eventually(t, func() bool { return process.placesLocked(1) == 1 }, time.Minute, time.Millisecond)
+		})
+	}
+}

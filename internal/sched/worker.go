@@ -116,6 +116,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 		w.granted = make(chan struct{}, 1)
 	}
 	cores := c.count()
+	w.endTurn()
 	c.mu.Lock()
 	w.settleLocked(worked, true, cores)
 	c.enqueueLocked(w)
@@ -163,6 +164,10 @@ func (w *Worker) seize() {
 	w.inTurnSince.Store(int64(w.since.Sub(w.job.began)) + 1)
 }
 
+// endTurn comes before the wait for the lock of cores. If that wait counted as an overrun, each worker in it would let another
+// begin, which would then wait too, until thousands did and every dispatch walked them all.
+func (w *Worker) endTurn() { w.inTurnSince.Store(0) }
+
 // turnAt returns how long a running worker has been in its turn. Any goroutine may call it.
 func (w *Worker) turnAt(now time.Time) time.Duration {
 	began := w.inTurnSince.Load()
@@ -185,6 +190,7 @@ func (w *Worker) End() {
 func (w *Worker) leave(worked time.Duration, queued bool) {
 	c := w.job.cores
 	cores := c.count()
+	w.endTurn()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if queued && w.running {
@@ -202,7 +208,6 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	j, c := w.job, w.job.cores
 	q, all := &c.queues[j.class], time.Duration(j.worked.Load())
 	q.note(time.Now(), cores)
-	w.inTurnSince.Store(0)
 	if w.running {
 		c.chargeLocked(w, max(worked, j.class.Turn()))
 		c.running, w.running = slices.DeleteFunc(c.running, func(o *Worker) bool { return o == w }), false
