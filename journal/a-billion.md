@@ -90,3 +90,9 @@ The check names only an answer's first wrong step, so the later steps of those 2
 
 **Wrong guess.** We sized gateways by their cores, at two each of eight. What counts is the slowest one's, and a machine's lost share rose and fell with its gateway's memory.
 We suspect that touching new memory is charged as stolen time on these machines, so that a slow gateway grows, and growing slows it. That was not tested.
+
+## No third run
+
+A run takes 400 core-hours or more, and 165 were left for all tests on separate machines. The second run's overspending had used the rest. So the 23 differing answers and the minute's stall stay unconfirmed.
+What was left went to four runs of [one estate](the-peak.md#two-questions-for-separate-machines), whose senders resumed from their own reports. None of their 2,263 checked answers differed, which is no check at ten times the size.
+The suspicion about stolen time did not hold in them.

@@ -88,3 +88,69 @@ None of the 316 checked answers differed. Senders were at most 11 s behind.
 - **The median tripled at ten times, even for panels of one host.** Four of the ten busiest machines held the news shards, which now confirm every read. I infer the cause from that, and have not shown it.
 - Fresh work took half of the nodes' turns and warm-up over a quarter, counted from the step to ten times. Established queries and rules took a sixth.
 - With a zone down, the 134 cores that are left cannot carry 79 or more and the tunnels' 40. That target needs cheaper queries first.
+
+## The figures that the manual had
+
+The manual gave the second run so, until the estate took its place.
+
+### Method of full load
+
+The machines were virtual, with 4 GiB a core. Their traffic ran through user-space tunnels on their own cores, with a round trip of at least 2 ms, and their
+processors may differ in speed by a factor of two. Each machine of two cores ran four nodes with `--memory 1850MiB`, started by
+[`scripts/fleet`](../docs/cluster.md#zones). Three controllers had one core each. Gateways had eight, and eight load generators four.
+Each generator ran:
+
+```sh
+tidemark-bench run --scale 1 --seed 6113 --url "$GATEWAYS" --part $I/8 --start $T0 --duration 0 --json history.json
+tidemark-bench run --scale 1 --seed 6113 --url "$GATEWAYS" --part $I/8 --start $T1 --resume history.json --warmup 150s --duration 100s --json part$I.json
+```
+
+Cores are those of Tidemark's processes. Memory is the sum of each process' peak anonymous memory, read every 5 s.
+
+### Results
+
+These are 3cbcae8c on 400 nodes in three zones, with default settings. Three metrics had been widened, to 20, 42 and 98 shards.
+
+| | ingest alone | full load | ten times the queries |
+|---|---|---|---|
+| gateways | 4 | 4 | 8 |
+| seconds of warm-up; timed | 30; 30 | 150; 100 | 240; 110 |
+| panel p50, ms | | 11 | 38 to 47 |
+| **panel p99, ms** | | 67 | 565 at best |
+| whole dashboard p99, ms | | 142 | |
+| first load p99, ms | | 122 | |
+| ad hoc p99, ms | | 126 | 3,453 at best |
+| write p99, ms | | 379 | 643 to 8,126 |
+| failed queries | | 0 | 0.5% |
+| **cores** | 7.8 | 15.6 | about 120 |
+| memory, GB | 49 | 68 | about 310 |
+| read frames a panel | | 6.1 | |
+| the busiest node's CPU over the median | | 3.6 | 2.8 |
+| checked answers that differ from Prometheus' engine | | 0 of 157 | 0 of 159, with the fault below |
+
+- **400,000 queries a minute are not held.** That column gives the range of 10 s stretches. Two more metrics were being widened in them.
+- At that rate a zone then lost power for 30 s. From 6 to 22% of the queries failed until the run ended 50 s later, and senders fell 11 s behind.
+- At full load, the slowest hundredth of panels have 1.2 MB compressed on average. They spend over half of their time between gateway and client, unzipping included.
+- This code has not run on 1,000 nodes. [0.2.0 took](roofline-runs.md#the-figures-that-020-published) 30 million series and 100,000 queries a minute there.
+
+### Sizing
+
+These follow from the runs above.
+
+| | for a million series scraped every 4 s, and 3,300 queries a minute | at full load |
+|---|---|---|
+| nodes' cores in use | 1.0 | 12, and more in the kernel and the tunnels |
+| nodes' cores to provide | 17: cold starts and wide queries need them | 200 |
+| nodes' resident memory, mapped files included | 11 GB | 130 GB |
+| disk, three copies | 5.4 GB an hour of retention, at 2.0 bytes a sample and copy | 65 GB an hour (calculated) |
+| gateways | 0.3 cores | four, each with 0.9 cores in use and 2 GB at its peak |
+| traffic between three zones | 6 MB/s | about 70 MB/s: the 42 that ingesting nodes send, and two thirds of the 19 of writes and 26 of replies between gateways and nodes (calculated) |
+| controllers | | three, with a core and 1 GB each, on machines without nodes. Give them 2 GB for [a large plan](../docs/internals/planner.md#at-1000-nodes) |
+
+- For these 2,000 dashboards, give a node about 2 GiB of `--memory` for 100,000 series, copies included. With less, the nodes of the largest metrics drop their widest summaries.
+- A node's [log](../docs/internals/replication.md#the-log) takes about 750 bytes of disk for each of its series besides, and a restart replays about half of that.
+- A [bucket](../docs/backup.md#a-bucket) holds one copy, and a day of replaced files. At full load it takes about 1.3 TB, 750,000 writes and 500,000 listings a day, which is 64 times [a half-hour run](../docs/internals/costs.md#the-bucket). That run saved no [duplicates](../docs/internals/formats/checkpoint.md#inventory), which add a small write for each save and at most one for each file.
+  Each level of compaction uploads a sample again, so expect up to twice the bytes in the long run, a deletion for each write, and a further request for each part of a large file.
+- A [pair](../docs/pairs.md) takes twice the disk and twice the writes, since both replicas are stored. Its series takes about 500 bytes more heap on each copy.
+- On 400 nodes, each further 10,000 queries a minute, with their dashboards, took about 3 cores and 7 GB.
+- Cost grows faster than size, since a fleet-wide dashboard reads all series of its metrics, and there are more of both.

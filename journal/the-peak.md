@@ -83,7 +83,7 @@ were killed, and they started again a minute later. The runs ended over ten minu
 | the best half minute of the run | 73 | 37 | |
 | senders behind, s | 32 | 12 | 10 |
 | the nodes' logs were replayed, s after their start | 24 and 37 | 29 and 43 | |
-| every shard had three copies again, s after their start | 65 | 112 for one node, and over 163 for the other | 120 |
+| every shard had three copies again, s after their start | 65 | 112 for one node, and 174 to 205 for the other | 120 |
 | cores of all members | 35 to 39 | 30 | |
 | checked answers that differ | 0 of 638 | 0 of 543 | 0 |
 
@@ -99,6 +99,7 @@ another gateway, so that share was simply lost. Once neither was starved, three 
 - **Wrong guess.** We had suspected that touching new memory is charged as stolen time. This gateway lost 60% while it held 0.2 GB, before any query. Its memory grew afterwards, with its queue.
 - On that gateway, looking for the oldest waiting job took 4.3 s of 40 under the scheduler's one lock, since it walks the queue. That makes an overload a little worse, and was left.
 - Parsing took 7 to 13% of a gateway's CPU.
+- [A fault of the scheduler's](storm.md#a-queue-that-fed-itself) was found and mended after all these runs. It did not show in this gateway's profile.
 
 ### The estate's peak: the return costs more than the loss
 
@@ -110,8 +111,28 @@ On the survivors, applying took 28% of the CPU, serving reads 15%, and checkpoin
 - Two of three gateways lost 24 and 34% of their cores over the run, and up to half at the peak. They refused nothing, but their waits are in every p99.
 - `cardinality` took 18 s for the 107 million series, as the run ended.
 
-So six machines hold the estate, with too little to spare for a zone's return within its peak. That is why the sizing gives such a user nine, which has not been run at the peak.
+So six machines hold the estate, with too little to spare for a zone's return within its peak. That is why the sizing gives such a user nine.
 
 ## A third question
 
 The sizing gives nine nodes to an estate that has such rollouts. Do they carry a zone's loss and return within the peak, with no failed query?
+
+The flags and the seed were those of the six nodes' peak, the build was 34294d4d, and the machines were others. The zone's three nodes were killed 81 s into the timed part, and started a minute later. This is one run.
+
+**They do: none of 2.1 million queries failed, and none of 553 checked answers differed.**
+
+| | nine nodes | six nodes | must |
+|---|---|---|---|
+| nodes' machines busy before the fault | 31 to 52% | 49 to 74% | half |
+| failed queries | **0** | 1,169 | no rule or established panel |
+| panel p99 of half a minute, ms: at the peak, before the fault | 357 and 128 | 792 to 3,419 | |
+| from the kill until the rollout ended | 110 to 407 | 343 to 8,799 | 3 times normal |
+| in the last two minutes | 49 to 68 | 37 to 71 | |
+| senders behind, s | 6.8 | 12 | 10 |
+| the backlog of two minutes was worked off, s | 41 | 165 | |
+| logs replayed; three copies of every shard again, s after the start | 19 to 28; 71 | 29 and 43; about 190 | 120 |
+| cores; peak resident GB | 30; 158 | 30; 160 | |
+
+The worst half minute is 3.2 times the one just before the fault, and seven times [a calm estate's p99](where-the-time-goes.md#the-sixth-question). So the target for waits is missed, however normal is read.
+The backlog was gone before the kill, so that part of the peak did not meet the fault. One gateway lost 28% of its cores to other guests, and one node 44% as the zone returned.
+The benchmark exits with an error here, since its own limit for senders is 5 s.

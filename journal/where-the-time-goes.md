@@ -116,18 +116,30 @@ None of 488 checked answers differed. We gave the machines back before we saw th
 
 **The machines' own waits.** Beside the load, a program that only echoes 200 bytes ran between the same machines. One hop took 2 to 10 ms at the median, and 9 to 41 at p99. A panel makes two hops, and waits for the slowest of three nodes.
 
-## What stands in the way
-
-| must | best on separate machines | what the measurements blame |
-|---|---|---|
-| 18 cores; 120 GB | 17.0; 99, with 20 minutes of history | Met in one run of four minutes. An hour of history and ten minutes have not been run on these builds |
-| 6 cores for ingest | 9.7 | A gateway takes 830 ns a sample, of which decompressing and hashing 490 bytes of labels are a third. A copy takes 670 ns, half of it in applying |
-| 12 bytes a sample | 17 | A key takes 4 bytes on the first hop. [Ideal coding gives 12.8](gateway-path.md) |
-| a panel's p99 of 40 ms, a rule's of 30 | 72 and 56 at the senders | A bare echo's p99 is 9 to 41 ms for each hop on these machines. Asking a second copy early might hide that, and was not tried |
-| a write's p99 of 100 ms | 120 in the gateway | A request waits for all nodes' syncs, so one slow disk anywhere sets it |
-| no failed query when a zone is lost at the peak | not shown | The one run was overloaded before its fault. The changes since are in [the peak](the-peak.md), and have not run at full size |
-| a first scrape at full speed | four times the limit | On quiet machines the nodes' cores. On others, the machine that loses most to other guests |
-
 ## The sixth question
 
 The estate met its budget of cores and memory in a run with 20 minutes of history and four timed. Does it on nine nodes with an hour of history, for ten minutes?
+
+The build was 34294d4d and the seed new, 6829. Other guests took up to 8% of a node's machine and 17% of a gateway's, over the timed part. This is one run, with no fault.
+**It does, narrowly.** No query of 1.2 million failed, none of 529 checked answers differed, and senders were at most 0.9 s behind.
+
+| phase | took | limit | half, 90%, all | the nodes' machines | why the last was last |
+|---|---|---|---|---|---|
+| define 100 million series, with 20 minutes of samples | 74 and 94 s, on the two senders | 18 s | not read | 62 to 90% computing | The later sender lost 21% of its cores |
+| the rest of the hour | 128 and 148 s | 24 s | | not read | |
+| live writes alone, from a minute after that load | **11.5 cores**: 8.9 and 2.6; 17.7 bytes a sample between members | 1.1 cores | | | |
+| with 2,000 queries a second | **17.5 cores**: 12.6 and 4.8; **118 GB** at the peak, of which 87 are anonymous | 2 cores, 25 GB | p50 and p99, ms. A panel: 10.5 and 57. A rule: 8.1 and 45. Ad hoc: 14 and 106. A write: 48 and 105 | 17 to 28% computing, disk 8% | A slow panel spent 26 ms outside the gateway's handler, 23 between gateway and nodes, and 6 working on a node |
+
+Minute by minute, the panel p99 was 42 to 51 ms in eight and 77 and 85 in two. The shards' files took 69 GB for 16 billion samples, and each log 2.9 to 4.2 GB.
+
+## What stands in the way
+
+| must | the sixth run | what the measurements blame |
+|---|---|---|
+| 18 cores; 120 GB | 17.5; 118 | Met. Mapped files grow with the history, so a longer one would pass 120 GB, which the kernel can take back |
+| 6 cores for ingest | 11.5, and 9.7 at best in an earlier run | A gateway takes 830 ns a sample, of which decompressing and hashing 490 bytes of labels are a third. A copy takes 670 ns, half of it in applying |
+| 12 bytes a sample | 17.7 | A key takes 4 bytes on the first hop. [Ideal coding gives 12.8](gateway-path.md) |
+| a panel's p99 of 40 ms, a rule's of 30 | 57 and 45 | A bare echo's p99 is 9 to 41 ms for each hop on these machines. Asking a second copy early might hide that, and was not tried |
+| a write's p99 of 100 ms | 105 | A request waits for all nodes' syncs, so one slow disk anywhere sets it |
+| no failed query when a zone is lost at the peak | [none on nine nodes, and 0.05% on six](the-peak.md#a-third-question) | On six, the zone's return fills the cores |
+| a first scrape at full speed | five times the limit | On quiet machines the nodes' cores. On others, the machine that loses most to other guests |
