@@ -53,9 +53,35 @@ taskset -c 24-31 bin/tidemark-bench compare --cpus 0-23 --tidemark bin/tidemark 
 The baseline alternated with three further runs of bb3f16f, whose panel p99 was within 1 ms of these. No query failed, and none of 1,018 checked answers differed.
 A minute holds only about 3,300 panels, and the machine's host had other tenants, so the tails are rough.
 
+## Full load on one machine
+
+**One 32-core machine with 128 GB holds [full load](../docs/glossary.md) with the default settings, on under nine cores.** This is 0.4.0's code (0637b739) on an idle AMD EPYC virtual machine,
+which the benchmark shared. The history is 15 minutes, not the default hour, which makes long ranges cheaper.
+
+```sh
+bin/tidemark-bench compare --scale 1 --seed 4108 --history 15m --warmup 150s --duration 90s --tidemark bin/tidemark
+```
+
+| | three runs |
+|---|---|
+| panel p50, ms | 5.8 / 5.5 / 5.8 |
+| panel p99, ms | 39 / 36 / 38 |
+| whole dashboard p99, ms | 207 / 191 / 209 |
+| first load p99, ms | 215 / 233 / 262 |
+| ad hoc p99, ms | 70 / 64 / 68 |
+| write acknowledgement p99, ms | 78 / 71 / 80 |
+| cores | 8.6 / 8.3 / 8.2 |
+| peak resident GB, mapped files included | 43 / 44 / 44 |
+| disk bytes a sample, all copies and logs | 11.1 / 10.5 / 10.5 |
+| loading the history, s | 173 / 168 / 184 |
+
+No panel failed, and no checked answer differed. The tuning was done on this seed.
+With so short a history, the disk is mostly logs, which take up to about 10 GB on each node.
+Later fixes [may slow the slowest writes](#full-load-beside-030).
+
 ## Full load beside 0.3.0
 
-These runs alternated with [those of 0637b739](../docs/performance.md#full-load-on-one-machine), by the same command.
+These runs alternated with [those of 0637b739](#full-load-on-one-machine), by the same command.
 
 | three runs | 0.3.0 |
 |---|---|
@@ -73,6 +99,24 @@ These runs alternated with [those of 0637b739](../docs/performance.md#full-load-
 In the third pair the host withheld 141 and 554 s of CPU.
 
 [The fixes after 0.4.0](cost-of-fixes.md#up-to-33aaff3f), timed up to 33aaff3f, may slow the slowest writes. In the median of three runs, the acknowledgement p99.9 was 682 ms against 168. Those writes came when the cluster was five minutes old, an age that the runs of 0.4.0 did not cover. Its p99, the panel p99 and cores were within the range of 0.4.0.
+
+## Rules
+
+These are of 0.4.0's code, on four cores that the benchmark shared. Rules have not been timed at full load. A rule's cost grows with the series that it reads, with a summary too.
+
+```sh
+bin/tidemark-bench compare --scale 0.01 --rules 3000 --queries 20 --history 15m --warmup 70s --duration 1m --checks 0 --rounds 3 \
+  --tidemark bin/tidemark --vmstorage vmstorage --vminsert vminsert --vmselect vmselect --vmalert vmalert
+```
+
+| cores of the whole system | Tidemark | VictoriaMetrics 1.151 with vmalert | Tidemark's evaluations stored within 1 s |
+|---|---|---|---|
+| 120,000 series, one rule | 0.36 | 0.39 | |
+| 120,000 series, 3,000 rules at 30 s | 0.49 / 0.53 / 0.50 | 3.4 / 3.5 / 3.2 | all |
+| 240,000 series, 30,000 rules at 30 s | 2.2 | not run | 99.97% |
+
+No evaluation failed or was missed. Over a week of 23,000 counters with a sample a minute, a backfill of three chained rules at 30 s took 4.5 to 5.9 s,
+and a backtest of two alerts 4.4 to 5.1 s.
 
 ## Feature by feature
 

@@ -1,6 +1,6 @@
 # Full load on tiles
 
-[Performance](../docs/performance.md#full-load-on-one-machine) has the alternating comparison of 808ca636 with 0.3.0. These are single runs of `tidemark-bench run --scale 1 --history 15m --warmup 150s --duration 90s`,
+[Another entry](figures-0.2.0-to-0.4.0.md#full-load-on-one-machine) has the alternating comparison of 808ca636 with 0.3.0. These are single runs of `tidemark-bench run --scale 1 --history 15m --warmup 150s --duration 90s`,
 on a 32-core machine, with a CPU profile taken during the timed part. The parts were built at the same time, so what each gains alone is in its own entry, from smaller benchmarks.
 
 | commit | seed | the machine | panel p99, ms | first load | ad hoc | cores: nodes + gateway | peak GB |

@@ -38,7 +38,7 @@ Its notifier drops a failed batch and delivers a queue however old. Ours asks be
 
 ## Cost
 
-All runs shared four cores with the benchmark, on a busy machine. [Performance](../docs/performance.md#rules) has the main figures.
+All runs shared four cores with the benchmark, on a busy machine. [Another entry](figures-0.2.0-to-0.4.0.md#rules) has the main figures.
 
 | one cluster of 600,000 series, one run each | cores |
 |---|---|
