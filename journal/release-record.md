@@ -1,7 +1,7 @@
 # A record of clients under faults, before the release
 
 A model that wrote none of the product recorded what clients sent and got back while real processes failed, and checked that against the promises.
-It found **no lost sample and no wrong answer** in 19 runs with 742 faults. Three of those runs, with 121 faults, were of the final code, 63e5d0ce.
+It found **no lost sample and no wrong answer** in 19 runs with 742 faults. Three of those runs, with 121 faults, were of 63e5d0ce. [Two more](#after-the-last-fix) followed the one fix that came later.
 It found two broken bounds and one needless refusal, which are [below](#what-was-found).
 
 ## The method
@@ -107,3 +107,28 @@ By the code, those are the requests to end a renamed series, which follow a chan
 - OTLP as protobuf, its cumulative histograms and processes with equal resources; histograms in `/federate`; `--series-per-metric` and blocked queries; backfills, and edits of running rules.
 - That the write limit shortens a quiet tenant's wait. Only the loss of samples, refusals and held requests were judged.
 - An upgrade and 15 nodes on 63e5d0ce itself. Shards of millions of series.
+
+## After the last fix
+
+A second model, which wrote neither the product nor the checker, ran both unchanged on 1b7897bc. That has ac81f748, the scheduler's fix. The two runs shared four cores, and each was made once.
+There was **no lost sample and no wrong answer to a query**, no exit and no panic. The checker failed the first run, for one metric's missing metadata.
+
+| load | seed | nodes | faults | samples acknowledged | queries answered | restores | violations |
+|---|---|---|---|---|---|---|---|
+| a flood, as 75031 | 76041 | 6 | 40 | 9.1 million | 7,673 | 2 | 5 |
+| nodes of 64 MiB with resends, as 75033 | 76043 | 3 | 37 | 5.8 million | 5,588 | 1 | 0 |
+
+- **The five violations are one help text,** missing through each zone and in both restores. Its metric was written once, and that sample is stored. The write got 204 just 0.4 s after nodes of two zones were both marked down.
+  That fits the [documented cost](bugs/metadata-shard-fails-spared-metrics.md) of not waiting for a description's shard, which the checker does not allow for. I did not confirm that those nodes held that shard.
+- The runaway passed its ceiling of 135 again, with 200 and 340 series. The second is more than in any earlier run.
+- Nodes of 64 MiB again passed their `--memory`, with live heaps of up to 126 MB. In that run 128 writes got 503 at the series limit.
+
+**The fix, by reading.** I found no way for it to keep a turn, deadlock or starve a class. It clears a time that only `placesLocked` reads, and the next thing that the worker does is to take the lock and free its core.
+`seize` no longer clears that time, but sets it under the same lock. The choice of a class is unchanged. `stepOut`, `Capacity` and `Lend` still wait for the lock within a turn, so a long wait there can count as an overrun. I did not measure that.
+
+**The checker's two corrections** hid no broken promise that I could find, but each is looser than what it replaced. So I also checked records with both taken out.
+
+- *Each rule by its own last time.* 75031, 75032 and 76041 have no further violation without it, and no rule is behind. With it, a rule that stops for good gives only a note, and the same edit allowed 10 s more before that note. The 48 values of 75004 were never seen to arrive.
+- *503 at the series limit.* [The manual](../docs/internals/bounds.md#the-series-limit) allows it only for new series, but the checker excuses it for any, and at any heap. Without the correction 76043 has 52 violations, all of this kind.
+  I looked up the series that each of 616 such replies names, in 75006, 75033 and 76043. In 551 it was new. In 65 it had a stale marker from over a minute before, or one sample over five minutes old, and so could have retired.
+  None was a live series, and no such write took over 15 s. The record cannot show whether the node was really at its ceiling each time.
