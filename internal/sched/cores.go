@@ -95,7 +95,7 @@ func (q *queue) pop() *Worker {
 	q.tenantClock = max(q.tenantClock, w.job.part.served)
 	q.turns++
 	if q.turns%3 == 0 {
-		if oldest := q.oldestLike(w); q.noted.Sub(oldest.job.began) > settle && q.worked >= oldest.evenAt {
+		if oldest := oldestLike(w); q.noted.Sub(oldest.job.began) > settle && q.worked >= oldest.evenAt {
 			w = oldest
 		}
 	}
@@ -107,6 +107,7 @@ func (q *queue) pop() *Worker {
 func (q *queue) remove(w *Worker) {
 	i := slices.Index(q.waiting, w)
 	q.waiting = slices.Delete(q.waiting, i, i+1)
+	w.job.part.remove(w)
 }
 
 // note brings the pace up to date. A class that has been idle is expected to get all the cores.
@@ -249,6 +250,7 @@ func (c *Cores) enqueueLocked(w *Worker) {
 		return cmp.Or(cmp.Compare(a.job.rank, b.job.rank), cmp.Compare(a.end, b.end), a.job.began.Compare(b.job.began), -1)
 	})
 	q.waiting = slices.Insert(q.waiting, at, w)
+	w.job.part.add(w)
 }
 
 // watchLocked makes sure of another dispatch while workers wait.

@@ -3,6 +3,7 @@ package sched
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/tenant"
@@ -17,6 +18,7 @@ type tenantQueue struct {
 	jobs   int
 	served time.Duration
 	left   time.Time // when its last job did
+	byAge  []*Worker // those that wait, by when their jobs began. To walk a storm's queue for the oldest would hold the lock half of the time.
 }
 
 // BeginFor is Begin for any tenant's job.
@@ -85,13 +87,24 @@ func (t *tenantQueue) before(other *tenantQueue) bool {
 }
 
 // oldestLike returns the waiting worker of the oldest job that has the same tenant as a waiting worker's.
-func (q *queue) oldestLike(oldest *Worker) *Worker {
-	for _, w := range q.waiting {
-		if w.job.part == oldest.job.part && w.job.began.Before(oldest.job.began) {
-			oldest = w
-		}
+func oldestLike(w *Worker) *Worker {
+	if oldest := w.job.part.byAge[0]; oldest.job.began.Before(w.job.began) {
+		return oldest
 	}
-	return oldest
+	return w
+}
+
+// add counts a worker as waiting. Those of one age are in the order of their class' queue.
+func (t *tenantQueue) add(w *Worker) {
+	at, _ := slices.BinarySearchFunc(t.byAge, w, func(a, b *Worker) int {
+		return cmp.Or(a.job.began.Compare(b.job.began), cmp.Compare(a.job.rank, b.job.rank), cmp.Compare(a.end, b.end), -1)
+	})
+	t.byAge = slices.Insert(t.byAge, at, w)
+}
+
+func (t *tenantQueue) remove(w *Worker) {
+	i := slices.Index(t.byAge, w)
+	t.byAge = slices.Delete(t.byAge, i, i+1)
 }
 
 // spares reports whether a tenant's query is admitted whatever the backlog is. That is another tenant's backlog, which the query will pass.
