@@ -132,3 +132,7 @@ There was **no lost sample and no wrong answer to a query**, no exit and no pani
 - *503 at the series limit.* [The manual](../docs/internals/bounds.md#the-series-limit) allows it only for new series, but the checker excuses it for any, and at any heap. Without the correction 76043 has 52 violations, all of this kind.
   I looked up the series that each of 616 such replies names, in 75006, 75033 and 76043. In 551 it was new. In 65 it had a stale marker from over a minute before, or one sample over five minutes old, and so could have retired.
   None was a live series, and no such write took over 15 s. The record cannot show whether the node was really at its ceiling each time.
+
+**A later fix, fd5483ff,** keeps each tenant's waiting workers by age. By reading, `byAge` cannot be empty when it is read, lack a worker that is removed, or keep one that has left.
+It changes only together with the class' queue, under the same lock, also when a wait is cancelled. A job changes its tenant's part only while none of its workers runs or waits, and a tenant is forgotten only without jobs.
+Both loads above were started on it with seeds 77041 and 77043. They had not ended when this was written, so they are no evidence yet.
