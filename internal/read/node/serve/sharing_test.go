@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
 )
@@ -159,4 +162,50 @@ func TestAReadScansByItselfIfTheOneThatItFollowsIsCancelled(t *testing.T) {
 		require.Zero(t, shared)
 		n.requireAnswer(t, rd, answers[0], allShards()...)
 	})
+}
+
+// A shared result is a table that no scan has filled. With few groups it has no index yet.
+func TestASharedScanOfFewGroupsIsPrunedForEachUse(t *testing.T) {
+	buckets := changed(rateBy(leaf.Sum), func(l *leaf.Leaf) { l.Matchers, l.Grouping = matching("__name__", "h"), []string{"le"} })
+	median := changed(rateBy(leaf.Quantile), func(l *leaf.Leaf) { l.Param = 0.5 })
+	for name, tc := range map[string]struct {
+		read shardapi.Read
+		use  leaf.Use
+	}{
+		"topk":               {readOf(rateBy(leaf.Sum)), leaf.Use{By: leaf.ByTopK, Param: 1}},
+		"bottomk":            {readOf(rateBy(leaf.Sum)), leaf.Use{By: leaf.ByBottomK, Param: 1}},
+		"histogram_quantile": {buckets, leaf.Use{By: leaf.ByHistogramQuantile, Param: 0.3}},
+		"quantile":           {median, leaf.Use{By: leaf.ByOwnQuantile}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				n := newNode(t, 50, Config{Cores: sched.New(64)})
+				for id, sh := range n.shards {
+					for i, le := range []string{"1", "2", "4", "8", "+Inf"} {
+						lset := labels.FromStrings("__name__", "h", "le", le, "pod", strconv.Itoa(id))
+						for at := int64(0); at <= hour; at += minute {
+							sh.Append(lset, at, float64(at/minute*int64(i+1)))
+						}
+					}
+				}
+				rd := tc.read
+				rd.Use = tc.use
+				resultOf := func(a shardapi.Answer) oracle.Answer {
+					require.NoError(t, a.Err)
+					table := partial.New(rd.Leaf, rd.Grid)
+					require.NoError(t, table.MergeEncoded(a.Table))
+					result, err := table.Finish()
+					require.NoError(t, err)
+					require.NotEmpty(t, result.Matrix)
+					return oracle.Answer{Matrix: result.Matrix}
+				}
+				alone := n.ask(t, sched.Established, rd)[0]
+
+				answers, shared := n.meet(t, rd, func(func()) {}, rd)
+				require.Equal(t, 1, shared)
+				require.NoError(t, oracle.Diff(resultOf(answers[0]), resultOf(alone), oracle.Tolerance{Relative: 1e-9, Absolute: 1e-9}))
+				require.Len(t, answers[0].Spans, len(alone.Spans))
+			})
+		})
+	}
 }

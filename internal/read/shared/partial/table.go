@@ -147,7 +147,7 @@ func (t *Table) reindex() {
 		}
 		index[h&mask] = int32(i + 1)
 	}
-	t.extra.index = index
+	t.ensureExtra().index = index
 }
 
 // slot returns the entry of the index that has lset, or else the free one that would.
