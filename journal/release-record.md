@@ -135,4 +135,13 @@ There was **no lost sample and no wrong answer to a query**, no exit and no pani
 
 **A later fix, fd5483ff,** keeps each tenant's waiting workers by age. By reading, `byAge` cannot be empty when it is read, lack a worker that is removed, or keep one that has left.
 It changes only together with the class' queue, under the same lock, also when a wait is cancelled. A job changes its tenant's part only while none of its workers runs or waits, and a tenant is forgotten only without jobs.
-Both loads above were started on it with seeds 77041 and 77043. They had not ended when this was written, so they are no evidence yet.
+Both loads were run once more on it, with new seeds and the checker unchanged. There was **no lost sample and no wrong answer**, no exit and no panic. The checker failed the second run, for six refused writes.
+
+| load | seed | nodes | faults | samples acknowledged | queries answered | restores | violations |
+|---|---|---|---|---|---|---|---|
+| a flood | 77041 | 6 | 49 | 11.2 million | 8,913 | 1 | 0 |
+| nodes of 64 MiB with resends | 77043 | 3 | 34 | 6.5 million | 5,312 | 1 | 6 |
+
+- Four writes of the tenant with rollouts got 400, about 10 s after all members had been killed and restarted. They were 30 to 34 s late, at its third rollout. That fits the bound for late series, as in 75013.
+- Two writes of the flooding tenant got 503 for having more than its share, 18 s after the faults. The manual allows that while writes are slow; I did not confirm that they were.
+- The runaway ended with 240 and 231 series, past its ceiling of 135. Nodes of 64 MiB had live heaps of up to 128 MB, and 241 writes there got 503 at the series limit, which the checker excuses.
