@@ -9,7 +9,8 @@ All of it ran on four cores of a busy machine, mostly beside the soak, so no tim
 | a loaded cluster rolls from 18c31d7c, back, forward and through `finalize` | 5f2e4b51 | passed |
 | a quota during that roll, rules under faults in a mixed cluster, and widening a cluster of 18c31d7c | 5f2e4b51 | passed, once each |
 | `TestMissStorm`, `TestHalfPush` and `TestYoungSummary` of `e2e/` | 8f21e2c1 | all nine cases passed |
-| `tidemark-bench storm`, and `half-push` on 400 nodes | | **not run here**, since they need more cores |
+| `tidemark-bench half-push` on 400 nodes | 63e5d0ce | passed: all 768 answers were whole, and all 257 writes were acknowledged |
+| `tidemark-bench storm` | 63e5d0ce to fd5483ff | **missed.** [Two faults were mended](storm.md#a-queue-that-fed-itself), and short storms then met the 95%. The one of two minutes still does not, on a machine that lost up to 11 cores to other guests |
 | the soak | 5f2e4b51 | passed; see below |
 | the README's demo, its two commands beside it, and its `remote_write` with a real Prometheus, in a fresh clone | 8f21e2c1 | worked as written. Grafana was not tried |
 | the program installed elsewhere, with the clone moved away | 8f21e2c1 | served its page, took samples, and answered the fourth query of Getting started from a summary |

@@ -84,3 +84,41 @@ query. Nothing here was measured with more than three nodes, and the limits in `
 At 75c7198, with 24 idle cores for the cluster and eight for the benchmark, the repeating storm took the established p99 from 13.1 to
 16.2 ms, and summaries served 95% after 5 s. That meets the target. Warm-up by then took fewer cores while summaries were being read, but
 the machine differed too, so the run does not say which helped.
+
+## A queue that fed itself
+
+The release check after 0.5.0 ran the storm as [an earlier check](last-check.md) had, where 2.9% was refused. Now 60% was, and the gateway used 4.4 of its 28 cores. 0.5.0 did no better on that machine: side by side on 14 cores each, it refused 48% and this build 45%.
+A dump showed 2,500 goroutines waiting for the lock of the cores. Two things held it for a time in proportion to the queue, which made the queue longer.
+
+| | what held the lock | rule |
+|---|---|---|
+| 1 | A worker that waited for the lock, to hand in its turn, counted as having overrun. So another began, and each dispatch walked all that ran: 3.6 s of 8 | A turn ends before the wait for the lock |
+| 2 | Every third turn walked the queue for the oldest job: 2.6 s of 6, once the first was mended | Each tenant's waiting workers are kept by age |
+
+Each pair below ran at the same time, on new seeds, and swapped its cores between seeds. All have `--queries 3000 --calm 5s`. No answer differed, and no established panel failed.
+
+| | before | after |
+|---|---|---|
+| rule 1: seeds 811 to 813, 70 s, 14 cores each. Refused | 34, 32 and 34% | 18, 3.9 and 1.3% |
+| summaries served 95% after | 69 s, never, never | 13, 8 and 4 s |
+| and their share after the first minute | 80, 77 and 73% | 85, 100 and 100% |
+| established panels' p99, ms | 491, 739 and 516 | 49, 24 and 20 |
+| rule 2, on top: seeds 821 to 823, 40 s, 12 cores each. Refused | 32, 40 and 9.6% | 6.6, 7.4 and 5.0% |
+| summaries served 95% after | 25 s, never, 9 s | 10, 9 and 9 s |
+| established panels' p99, ms, which got worse | 31, 47 and 26 | 80, 50 and 40 |
+
+With both rules and 24 cores to itself, two storms of 40 s on seed 64 had no refusal, and an established p99 of 9 and 19 ms.
+
+**The earlier check's own command still misses on this machine.** That is `--seed 64 --queries 3000 --calm 40s --warmup 90s`, with a storm of two minutes. These are all its runs:
+
+| build | cores | failed or refused | served by summaries after the first minute | established p99, ms |
+|---|---|---|---|---|
+| neither rule | 28 | 60% | 46% | 1,006 |
+| rule 1 | 28 | 71% | 35% | 491 |
+| both | 24 | 60% | 40% | 710 |
+| both, while we profiled it | 24 | 42% | 80% | 1,558 |
+
+In the last, the host withheld 6 to 11 cores throughout the refusals, and they ended as that fell below 4. The benchmark's own send delay had a p99 of 124 ms. We did not read the stolen time in the other three, beside which fault tests ran on other cores.
+Every query takes that one lock several times, so a holder that loses its core stops them all. That is our inference, and a quiet machine has not tested it. The next step is a queue for each few cores.
+
+**Wrong guess.** We had seen the walk for the oldest job [on a starved gateway](the-peak.md#half-busy-one-starved-gateway-refuses-its-share) an hour before, at a ninth of the time, and left it as small. A cost under a lock that grows with the queue is never small.

@@ -97,9 +97,9 @@ another gateway, so that share was simply lost. Once neither was starved, three 
 
 - The run does not show whether the zone's return alone would have failed a query. Refusals began again as its nodes started, at the starved gateway.
 - **Wrong guess.** We had suspected that touching new memory is charged as stolen time. This gateway lost 60% while it held 0.2 GB, before any query. Its memory grew afterwards, with its queue.
-- On that gateway, looking for the oldest waiting job took 4.3 s of 40 under the scheduler's one lock, since it walks the queue. That makes an overload a little worse, and was left.
+- On that gateway, looking for the oldest waiting job took 4.3 s of 40 under the scheduler's one lock, since it walks the queue. We took that for small.
 - Parsing took 7 to 13% of a gateway's CPU.
-- [A fault of the scheduler's](storm.md#a-queue-that-fed-itself) was found and mended after all these runs. It did not show in this gateway's profile.
+- That walk and [another fault of the scheduler's](storm.md#a-queue-that-fed-itself) were mended after all these runs.
 
 ### The estate's peak: the return costs more than the loss
 
