@@ -46,7 +46,7 @@ bin/tidemark-bench compare --scale 1 --seed 73459 --history 10m --warmup 120s --
   The run's logs were not kept, so there is no stack. The same seed passed twice, which suggests a race. No other query or write failed.
   A bug with that message was then found and fixed. A node prunes its reply to `topk`, `bottomk`, `histogram_quantile` or `quantile` by `instance` or `pod`, and builds an index to do so.
   The result of a shared scan had no place for one if it had at most 12 groups, so the scan's leader and followers all failed. It was no data race: the reads only had to overlap.
-  On three nodes, six such `topk` queries at a time failed 179 times of 180 before the fix, and never after. The workload has such panels, but full load was not run again, so this is the likely cause.
+  On three nodes, six such `topk` queries at a time failed 179 times of 180 before the fix, and never after. Six shorter runs of full load on that seed, without the fix, then logged that very stack in five. Two with the fix, on 597e9507, logged no panic; their panel p99 was 31 and 30 ms, on 8.7 and 8.4 cores.
   The first guesses, label indexes that are built off the lock and series that retire in mid-read, showed nothing when their code was read.
 - The third run of b3fca410 is by far the worst. The host withheld 3.7 cores from it on average, and the benchmark itself sent late. It was not repeated, so the host is the likely cause and not a proven one.
 - The second pair had the quietest host. There the later build took 13% more cores, [as before](cost-of-level-3.md#where-the-13-goes). The new profile shows no gain.
