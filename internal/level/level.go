@@ -25,14 +25,16 @@ const (
 	Tagged Level = 1
 	// Mended is the level of 0.5.0.
 	Mended Level = 2
-	// Grown has the messages, files and results of log entries that are newer than 0.5.0.
+	// Grown is the level of 0.6.0.
 	Grown Level = 3
+	// Repaired has the messages, files and results of log entries that are newer than 0.6.0.
+	Repaired Level = 4
 )
 
 // This release can work in a cluster at any level from Oldest to Newest. It reads the stored data of all earlier levels too.
 const (
 	Oldest = Mended
-	Newest = Grown
+	Newest = Repaired
 )
 
 // HowToReachOldest tells an operator what to do about a cluster below Oldest.
