@@ -239,7 +239,7 @@ func (s *series) last() (t int64, v float64, ok bool) {
 func (sh *Shard) tellAppend(s *series, slot uint32, t int64) (shared bool) {
 	shared = !s.returned() && !s.is(isWatched)
 	if s.returned() {
-		sh.noteRewrite(slot, t)
+		sh.noteRewrite(slot, segment.Instant(t))
 	}
 	if s.is(isWatched) {
 		s.traits &^= isWatched
@@ -261,15 +261,4 @@ func (sh *Shard) extra(slot uint32) *head.Extra {
 		sh.setHasExtra(sh.live.at(slot), true)
 	}
 	return e
-}
-
-func (sh *Shard) noteRewrite(slot uint32, t int64) {
-	s := sh.live.at(slot)
-	if s.returned() {
-		sh.returned = append(sh.returned, slot)
-	}
-	id, index := sh.live.id(slot), sh.history.Last.Index
-	if !sh.rewrites.Again(index, id, t, t) { // Building the labels takes longer than all the rest.
-		sh.rewrites.Add(sh.metricOf(slot).name, index, id, Rewrite{Series: sh.live.handle(slot), MinT: t, MaxT: t})
-	}
 }

@@ -49,11 +49,21 @@ func (e *Event) After(m Mark) bool {
 // lasts as long as a Mark before it does.
 type loggedEvent struct {
 	births, logged uint64 // as in Event
-	// One of these is set. A rollout retires millions of series, so a retirement's labels are not built until someone asks.
-	surprise *Event
+	// One of these is set. A rollout or a sender's return has millions of events, so labels are not built until someone asks.
+	surprise *surprise
 	retiree  *retiree
 	lset     atomic.Pointer[labels.Labels] // of retiree
 	next     *loggedEvent
+}
+
+type surprise struct {
+	unlabelled
+	lane Lane
+	time int64
+}
+
+func (s *surprise) event(of *loggedEvent) Event {
+	return Event{Kind: Surprise, Series: s.handle(), Lane: s.lane, Time: s.time, births: of.births, logged: of.logged}
 }
 
 // isOf reports whether the event is of the metric with some name and hash.
@@ -61,8 +71,8 @@ func (e *loggedEvent) isOf(name string, hash uint32) bool {
 	if r := e.retiree; r != nil {
 		return r.key.Metric() == hash && r.text.Get(r.labels, segment.NameLabel) == name
 	}
-	s := &e.surprise.Series
-	return s.key.Metric() == hash && s.lset.Get(segment.NameLabel) == name
+	s := e.surprise
+	return s.id.key.Metric() == hash && s.text.Get(s.labels, segment.NameLabel) == name
 }
 
 // retirement takes an event that has a retiree.
@@ -120,7 +130,7 @@ func (sh *Shard) Events(dst []Event, metric string, since Mark) ([]Event, Mark) 
 			continue
 		}
 		if e.surprise != nil {
-			dst = append(dst, *e.surprise)
+			dst = append(dst, e.surprise.event(e))
 			continue
 		}
 		end := e.retirement()
@@ -213,8 +223,8 @@ func (sh *Shard) logEvent() *loggedEvent {
 }
 
 func (sh *Shard) logSurprise(slot uint32, t int64) {
-	e := sh.logEvent()
-	e.surprise = &Event{Kind: Surprise, Series: sh.live.handle(slot), Lane: sh.laneOf(sh.live.at(slot)), Time: t, births: e.births, logged: e.logged}
+	series := unlabelled{sh.live.id(slot), new(sh.live.pool.Text), sh.live.labelsAt(slot)}
+	sh.logEvent().surprise = &surprise{series, sh.laneOf(sh.live.at(slot)), t}
 }
 
 // SeriesIn appends the handle of the series in each of some lanes, which were live at a mark or later. Unless name is

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/wire"
@@ -143,6 +144,7 @@ func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 		return nil
 	}
 	sh.state, err = sh.store.unpackState(packed)
+	sh.rewrites = change.RewritesAfter(sh.history.Last.Index)
 	sh.published = newPublished(&sh.state, packed)
 	sh.mu.publish()
 	return err

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/evidence"
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 )
 
@@ -196,7 +197,7 @@ func (sh *Shard) storeLate(e *head.Extra, t int64, v float64, h *histogram.Float
 // noteLate tells readers that a series has changed at a time that is not later than its newest.
 func (sh *Shard) noteLate(slot uint32, t int64) {
 	sh.lowerOldest(slot, t)
-	sh.noteRewrite(slot, t)
+	sh.noteRewrite(slot, segment.Instant(t))
 	sh.live.writes.Note(sh.live.cohortAt(slot).metric, slot, t)
 }
 

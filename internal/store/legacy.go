@@ -105,7 +105,7 @@ func decodeUntaggedState(data []byte, d *labelpool.Dictionary) (st state, err er
 	}
 	st.readProgress(r)
 	st.live.writes = change.RestoreWrites(change.ReadMarks(r))
-	st.rewrites = change.ReadRewrites(r, readHandle)
+	skipRewrites(r)
 	st.descriptions = descriptions.Read(r)
 	form := spelledOut
 	if pooled {
@@ -115,6 +115,21 @@ func decodeUntaggedState(data []byte, d *labelpool.Dictionary) (st state, err er
 	st.deletions = shardfile.ReadDeletions(r)
 	st.readLegacy(r)
 	return st, r.Done()
+}
+
+// skipRewrites passes over the notes that an untagged state has.
+func skipRewrites(r *wire.Reader) {
+	for range 4 { // the indexes of three sweeps, and of the newest note that was dropped
+		r.Uvarint()
+	}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		r.Bytes()   // the metric
+		r.Uvarint() // the index
+		r.Labels()
+		r.Uvarint() // the ref
+		r.Varint()  // the oldest time
+		r.Varint()  // the newest
+	}
 }
 
 // readLegacy reads to the end of r. The live series must have been read.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
@@ -201,15 +202,11 @@ func (v *shardForPairs) TellChange(slot uint32, changed segment.Range, rewrite b
 	s := v.sh.live.at(slot)
 	v.sh.live.writes.Note(v.sh.live.metricAt(s, slot), slot, changed.MinT)
 	if rewrite || s.returned() {
-		v.sh.noteRewrite(slot, changed.MinT)
-		v.sh.noteRewrite(slot, changed.MaxT)
+		v.sh.noteRewrite(slot, changed)
 	}
 }
 
-func (v *shardForPairs) TellRetired(key segment.Key, lset labels.Labels, sibling uint32, changed segment.Range) {
-	sh := v.sh
-	metric := sh.live.cohortAt(sibling).metric
-	sh.live.writes.NoteRetired(metric, changed.MinT)
-	w := Rewrite{Series: ID{key: key}.With(lset), MinT: changed.MinT, MaxT: changed.MaxT}
-	sh.rewrites.Add(sh.live.metrics[metric].name, sh.history.Last.Index, w.Series.ID, w)
+func (v *shardForPairs) TellRetired(key segment.Key, sibling uint32, changed segment.Range) {
+	v.sh.live.writes.NoteRetired(v.sh.live.cohortAt(sibling).metric, changed.MinT)
+	v.sh.addNote(change.Note{Key: key, Range: changed, Retired: true})
 }

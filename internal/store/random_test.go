@@ -322,7 +322,12 @@ func checkChanges(t *testing.T, sh *store.Shard, m *model, since cluster.Positio
 	rewrites, complete := sh.Rewrites(nil, metric, since)
 	late, others := sh.Late(nil, metric, nil, since)
 	listed := map[string][]store.Rewrite{}
+	var unnamed []store.Rewrite
 	for _, r := range rewrites {
+		if r.Any {
+			unnamed = append(unnamed, r)
+			continue
+		}
 		pod := sh.Labels(r.Series).Get("pod")
 		listed[pod] = append(listed[pod], r)
 	}
@@ -334,7 +339,8 @@ func checkChanges(t *testing.T, sh *store.Shard, m *model, since cluster.Positio
 			t.Fatalf("the write of %v at %d by entry %d is before %d, and its series is not late since %v", w.series.lset, w.t, w.index, others, since)
 		}
 		covers := func(r store.Rewrite) bool { return r.MinT <= w.t && w.t <= r.MaxT }
-		if w.t < oldest || (complete && w.late && !slices.ContainsFunc(listed[w.series.lset.Get("pod")], covers)) {
+		isListed := slices.ContainsFunc(listed[w.series.lset.Get("pod")], covers) || slices.ContainsFunc(unnamed, covers)
+		if w.t < oldest || (complete && w.late && !isListed) {
 			t.Fatalf("the write of %v at %d by entry %d is not listed since %v", w.series.lset, w.t, w.index, since)
 		}
 	}

@@ -185,22 +185,13 @@ func (sh *Shard) loadStats(want Want, s Series, mint, maxt int64, buf *Samples) 
 func (sh *Shard) Oldest(metric string, since cluster.Position) (t int64, ok bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	ok = sh.follows(metric, since)
-	if metric == "" {
-		return sh.live.writes.All().Oldest(since.Index), ok
-	}
-	i, known := sh.live.byName[metric]
-	return sh.live.writes.Oldest(i, known, since.Index), ok
+	return sh.oldestLocked(metric, since), sh.follows(metric, since)
 }
 
-// Rewrites appends ranges that hold every sample of a metric, written after since, that was not its series' newest or
-// came in the first write after retirement. Metric "" means any. It returns false if this log does not have since, or
-// if a rewrite after it has been forgotten, which takes more than three sweeps.
-func (sh *Shard) Rewrites(dst []Rewrite, metric string, since cluster.Position) ([]Rewrite, bool) {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	if !sh.follows(metric, since) {
-		return dst, false
+func (sh *Shard) oldestLocked(metric string, since cluster.Position) int64 {
+	if metric == "" {
+		return sh.live.writes.All().Oldest(since.Index)
 	}
-	return sh.rewrites.Since(dst, metric, since.Index)
+	i, known := sh.live.byName[metric]
+	return sh.live.writes.Oldest(i, known, since.Index)
 }

@@ -1,14 +1,17 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
 	"harborline.example/tidemark/internal/store/labelpool"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // A saved state is a series of Zstandard frames. Labels are most of its bytes and seldom change, so a checkpoint takes their frames
@@ -129,14 +132,54 @@ func (s *Store) unpackState(packed []byte) (state, error) {
 	if len(packed) == 0 {
 		return s.emptyState(), nil
 	}
-	var room []byte
-	if at := len(packed) - 8; at > 0 && bytes.HasSuffix(packed[:at], []byte(sizeFrame)) {
-		const slack, mostRatio = 64, 64 // The decoder wants some room behind the end, and a damaged size must not take all memory.
-		room = slices.Grow(room, int(min(binary.LittleEndian.Uint64(packed[at:]), mostRatio*uint64(len(packed))))+slack)
-	}
-	data, err := s.decoder.DecodeAll(packed, room)
+	data, err := inflateState(packed)
 	if err != nil {
 		return state{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return decodeState(data, s.dictionaries.Current())
+}
+
+// inflateState decompresses a state, but for stateRewrites. That section may be several times as large as all the others.
+func inflateState(packed []byte) ([]byte, error) {
+	const mostBytes = 4 << 30
+	decoder, err := zstd.NewReader(bytes.NewReader(packed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(mostBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	in := bufio.NewReader(io.LimitReader(decoder, mostBytes))
+	var out bytes.Buffer
+	skipped, err := copyFirstSections(&out, in)
+	if err != nil {
+		return nil, err
+	}
+	if at := len(packed) - 8; at > 0 && bytes.HasSuffix(packed[:at], []byte(sizeFrame)) {
+		const mostRatio = 64 // A damaged size must not take all memory.
+		rest := binary.LittleEndian.Uint64(packed[at:]) - skipped - uint64(out.Len())
+		out.Grow(int(min(rest, mostRatio*uint64(len(packed)))) + bytes.MinRead)
+	}
+	_, err = out.ReadFrom(in)
+	return out.Bytes(), err
+}
+
+// copyFirstSections copies the sections that every release writes before stateRewrites, and skips that. It returns its size.
+func copyFirstSections(out *bytes.Buffer, in *bufio.Reader) (skipped uint64, err error) {
+	if start, _ := in.Peek(len(taggedState)); string(start) != taggedState {
+		return 0, nil
+	}
+	_, err = io.CopyN(out, in, int64(len(taggedState)))
+	for err == nil {
+		start, _ := in.Peek(2 * binary.MaxVarintLen64) // The next read meets the same error.
+		f, size, ok := wire.FieldAt(start)
+		switch {
+		case ok && f == stateRewrites:
+			_, err = io.CopyN(io.Discard, in, size)
+			return uint64(size), err
+		case ok && slices.Contains([]wire.Field{stateDigests, stateShortcuts, stateProgress, stateFence, stateWrites}, f):
+			_, err = io.CopyN(out, in, size)
+		default:
+			return 0, nil
+		}
+	}
+	return 0, err
 }

@@ -15,7 +15,6 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/moves"
-	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
@@ -37,7 +36,6 @@ type snapshot struct {
 // snapshot leaves the live series to be copied later.
 func (st *state) snapshot() *snapshot {
 	out := &snapshot{state: *st, encodedReplicas: st.replicas.Append(nil)}
-	out.rewrites = st.rewrites.Folded()
 	out.descriptions = st.descriptions.Clone()
 	out.legacy = st.legacy.Clone()
 	out.registers = st.registers.Clone()
@@ -69,7 +67,7 @@ const (
 	stateProgress  wire.Field = 1
 	stateFence     wire.Field = 2
 	stateWrites    wire.Field = 3
-	stateRewrites  wire.Field = 4
+	stateRewrites  wire.Field = 4 // only of releases up to 0.6.0; nothing needs it
 	stateFamilies  wire.Field = 5
 	stateSeries    wire.Field = 6
 	stateDeletions wire.Field = 7
@@ -96,7 +94,6 @@ func (st *snapshot) appendHead(dst []byte, w *seriesWriter) []byte {
 	dst = stateProgress.Append(dst, st.appendProgress)
 	dst = stateFence.Append(dst, st.appendFence)
 	dst = stateWrites.Append(dst, st.live.writes.All().Append)
-	dst = stateRewrites.Append(dst, func(dst []byte) []byte { return st.rewrites.Append(dst, appendHandle) })
 	return stateFamilies.Append(dst, st.descriptions.Append)
 }
 
@@ -153,7 +150,7 @@ func decodeSections(sections []byte, d *labelpool.Dictionary) (st state, places 
 		case stateWrites:
 			st.live.writes = change.RestoreWrites(change.ReadMarks(r))
 		case stateRewrites:
-			st.rewrites = change.ReadRewrites(r, readHandle)
+			r.Rest()
 		case stateFamilies:
 			st.descriptions = descriptions.Read(r)
 		case stateSeries:
@@ -219,14 +216,4 @@ func (st *state) readFence(r *wire.Reader) {
 	st.fence = r.Uvarint()
 	st.culls = r.Uvarint()
 	st.listing = batch.Listing(r.Byte())
-}
-
-func appendHandle(dst []byte, s Series) []byte {
-	return binary.AppendUvarint(wire.AppendLabels(dst, s.lset), uint64(s.ref))
-}
-
-func readHandle(r *wire.Reader) (ID, Series) {
-	lset := r.Labels()
-	id := ID{segment.KeyOf(lset), batch.Ref(r.Uvarint())}
-	return id, id.With(lset)
 }

@@ -162,12 +162,17 @@ func TestTheChangeListKeepsMetricsApartAndKnowsItsLog(t *testing.T) {
 		require.True(t, ok)
 		require.Equal(t, want, got, name)
 	}
-	sh.Reopen()
 	for name, want := range map[string]int{"quiet": 0, "live": 0, "late": 1, "back": 1, "": 2} {
 		got, ok := sh.Rewrites(nil, name, since)
 		require.True(t, ok)
 		require.Len(t, got, want, name)
 	}
+	sh.Reopen()
+	_, listed := sh.Rewrites(nil, "late", since)
+	require.False(t, listed, "no checkpoint has the notes")
+	got, listed := sh.Rewrites(nil, "late", sh.Position())
+	require.True(t, listed)
+	require.Empty(t, got)
 	for _, pos := range []cluster.Position{{Epoch: 1, Index: since.Index + 1}, {Epoch: 2, Index: since.Index}, {Epoch: 2, Index: 1000}} {
 		_, ok := sh.Oldest("live", pos)
 		_, listed := sh.Rewrites(nil, "live", pos)

@@ -8,7 +8,6 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/block"
-	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -93,8 +92,6 @@ type (
 	Stats = block.Stats
 	// Want names the parts of Stats that can take decoding to get.
 	Want = block.Want
-	// Rewrite says that a series got samples in [MinT, MaxT] other than by an append.
-	Rewrite = change.Rewrite[Series]
 )
 
 // The parts that can be wanted.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -91,6 +92,19 @@ func (f Field) AppendLarge(b []byte, sizeHint int, appendValue func([]byte) []by
 // AppendStart begins a field whose value, of just so many bytes, the caller writes next.
 func (f Field) AppendStart(b []byte, size int) []byte {
 	return binary.AppendUvarint(f.appendTag(b, protowire.BytesType), uint64(size))
+}
+
+// FieldAt reads what AppendStart has written. size is that of the whole field, of which b may hold only the start.
+func FieldAt(b []byte) (f Field, size int64, ok bool) {
+	number, typ, tagBytes := protowire.ConsumeTag(b)
+	if tagBytes < 0 || typ != protowire.BytesType {
+		return 0, 0, false
+	}
+	length, lengthBytes := protowire.ConsumeVarint(b[tagBytes:])
+	if lengthBytes < 0 || length > math.MaxUint32 {
+		return 0, 0, false
+	}
+	return Field(number), int64(tagBytes+lengthBytes) + int64(length), true
 }
 
 // setLength writes the length of b[valueAt:] at lengthAt. It moves the value if the length does not just fill the room between them.

@@ -23,16 +23,17 @@ func TestMarksAreNeverLateAndTheirErrorFollowsTheirAge(t *testing.T) {
 }
 
 func TestRewritesFoldAndThenSayThatTheyForgot(t *testing.T) {
-	var rs Rewrites[int, int]
+	var rs Rewrites
 	for index := range 50_000 {
-		rs.Add("m", uint64(index+1), index%100, Rewrite[int]{index % 100, int64(index), int64(index)})
+		rs.Add(noteOf(index%100, uint64(index+1), int64(index)), 0)
 	}
 	for sweep := range uint64(keepSweeps) {
 		rs.Sweep(60_000 + sweep)
 	}
-	got, ok := rs.Since(nil, "m", 0)
+	got, dropped, ok := rs.Since("", 0)
 	require.True(t, ok)
-	require.LessOrEqual(t, len(got), minFold)
+	require.Greater(t, dropped.MinT, dropped.MaxT)
+	require.LessOrEqual(t, len(got), leastNotes)
 	covered := 0
 	for _, w := range got {
 		covered += int(w.MaxT-w.MinT)/100 + 1
@@ -40,11 +41,11 @@ func TestRewritesFoldAndThenSayThatTheyForgot(t *testing.T) {
 	require.Equal(t, 50_000, covered)
 
 	rs.Sweep(70_000)
-	_, ok = rs.Since(nil, "m", 49_999)
+	_, _, ok = rs.Since("", 49_999)
 	require.False(t, ok)
-	_, ok = rs.Since(nil, "m", 50_000)
+	_, _, ok = rs.Since("", 50_000)
 	require.True(t, ok)
-	require.Zero(t, rs.len())
+	require.Zero(t, rs.count)
 }
 
 func TestLateSeriesAreListedUnlessTheyAreABacklog(t *testing.T) {

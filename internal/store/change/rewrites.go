@@ -1,237 +1,215 @@
 package change
 
 import (
-	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
-	"strings"
+	"unsafe"
 
-	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/store/segment"
 )
 
 const (
-	// keepSweeps is the number of sweeps that a rewrite outlives.
+	// keepSweeps is the number of sweeps that a note outlives.
 	keepSweeps = 3
-	// keepAlways rewrites in a shard are not worth forgetting.
+	// keepAlways notes in a shard are not worth forgetting.
 	keepAlways = 64
-	// minFold is the shortest list in which the rewrites of one series are joined.
-	minFold = 1024
+
+	// A shard has room for leastNotes, and one more for every seriesPerNote series. mostNotes take a few milliseconds to go through.
+	leastNotes, seriesPerNote, mostNotes = 256, 8, 32 << 10
 )
 
-// Rewrite says that a series got samples in [MinT, MaxT] other than by an append.
-type Rewrite[S comparable] struct {
-	Series     S
-	MinT, MaxT int64
+// A Note says that a series got samples in a range other than by an append.
+type Note struct {
+	Key segment.Key
+	segment.Range
+	Index   uint64 // of the entry
+	Retired bool   // the series was not live then
 }
 
-// entry is a rewrite. It has no pointers, since a backlog makes one for each sample.
-type entry struct {
-	subject    int // an index in list.subjects
-	minT, maxT int64
-	index      uint64
+// list has the notes of the metrics with one hash.
+type list struct {
+	notes []Note // by index
+
+	// The notes that had no room were of entries up to droppedUntil, and within dropped.
+	dropped      segment.Range
+	droppedUntil uint64
+	forgotten    uint64 // the index of the newest of them that was Retired
 }
 
-func (e *entry) absorb(o entry) {
-	e.minT = min(e.minT, o.minT)
-	e.maxT = max(e.maxT, o.maxT)
+// Rewrites keeps a shard's recent notes, in about six bytes for each of its series.
+//
+// When the room is full, each series' notes are joined. If that does not free half of it, the metrics that have most drop their
+// oldest, and keep only the range of them all. So a reader that keeps up learns which series have changed, and one that does
+// not learns when.
+//
+// The zero value is that of an empty log.
+type Rewrites struct {
+	metrics         map[uint32]*list // by Key.Metric
+	count           int              // of the notes in all lists
+	last, forgotten uint64           // the indexes of the newest note, and of the newest that a sweep has taken
+	sweeps          [keepSweeps]uint64
 }
 
-// subject is a series that has had a rewrite.
-type subject[K, S comparable] struct {
-	id     K
-	series S
-}
+// RewritesAfter returns Rewrites that know nothing of the entries up to index.
+func RewritesAfter(index uint64) Rewrites { return Rewrites{last: index, forgotten: index} }
 
-// list is one metric's rewrites, by index.
-type list[K, S comparable] struct {
-	entries  []entry
-	folded   int             // its length after the last fold
-	subjects []subject[K, S] // only grows
-}
-
-// mention is where a series is among the subjects.
-type mention[K, S comparable] struct {
-	list    *list[K, S]
-	subject int
-}
-
-// Rewrites lists the recent rewrites of each metric, in memory proportional to the series that had any. It keeps each series S
-// once, under a K that is cheaper to come by. The zero value is empty.
-type Rewrites[K, S comparable] struct {
-	metrics       map[string]*list[K, S]
-	mentions      map[K]mention[K, S]
-	last, trimmed uint64 // the indexes of the newest rewrite, and of the newest that was forgotten
-	sweeps        [keepSweeps]uint64
-}
-
-// Add notes a rewrite by the entry at index.
-func (rs *Rewrites[K, S]) Add(metric string, index uint64, id K, w Rewrite[S]) {
-	l := rs.metrics[metric]
+// Add takes a note of the newest entry, in a shard with so many live series.
+func (rs *Rewrites) Add(n Note, series int) {
+	l := rs.metrics[n.Key.Metric()]
 	if l == nil {
 		if rs.metrics == nil {
-			rs.metrics = map[string]*list[K, S]{}
+			rs.metrics = map[uint32]*list{}
 		}
-		l = new(list[K, S])
-		rs.metrics[strings.Clone(metric)] = l
+		l = new(list)
+		rs.metrics[n.Key.Metric()] = l
 	}
-	if m := rs.mentions[id]; m.list != l || l.subjects[m.subject].series != w.Series {
-		rs.introduce(l, subject[K, S]{id, w.Series})
-	}
-	rs.Again(index, id, w.MinT, w.MaxT)
-}
-
-// introduce adds a subject to a list, and returns its place there.
-func (rs *Rewrites[K, S]) introduce(l *list[K, S], s subject[K, S]) int {
-	if rs.mentions == nil {
-		rs.mentions = map[K]mention[K, S]{}
-	}
-	at := len(l.subjects)
-	l.subjects = append(l.subjects, s)
-	rs.mentions[s.id] = mention[K, S]{l, at}
-	return at
-}
-
-// Again is Add for the metric and the series that were last added under an id. It does nothing, and returns false, if those
-// are not known.
-func (rs *Rewrites[K, S]) Again(index uint64, id K, minT, maxT int64) bool {
-	m, known := rs.mentions[id]
-	if known {
-		rs.last = max(rs.last, index)
-		m.list.add(entry{m.subject, minT, maxT, index})
-	}
-	return known
-}
-
-func (l *list[K, S]) add(e entry) {
-	if n := len(l.entries); n > 0 && l.entries[n-1].index == e.index && l.entries[n-1].subject == e.subject {
-		l.entries[n-1].absorb(e)
-		return
-	}
-	l.entries = append(l.entries, e)
-	if len(l.entries) >= max(minFold, 2*l.folded) {
-		l.entries = l.appendFolded(l.entries[:0])
-		l.folded = len(l.entries)
-	}
-}
-
-// appendFolded joins the rewrites of each series into its last, and appends those. dst may be l.entries[:0].
-func (l *list[K, S]) appendFolded(dst []entry) []entry {
-	joined := make([]entry, 0, len(l.subjects))
-	at := make([]int, len(l.subjects)) // by subject: 1 more than an index in joined
-	for _, e := range slices.Backward(l.entries) {
-		if i := at[e.subject]; i > 0 {
-			joined[i-1].absorb(e)
-		} else {
-			joined = append(joined, e)
-			at[e.subject] = len(joined)
+	rs.last = n.Index
+	if len(l.notes) > 0 { // History comes as many samples of one series in a row.
+		if last := &l.notes[len(l.notes)-1]; last.Index == n.Index && last.Key == n.Key {
+			last.absorb(n)
+			return
 		}
 	}
-	slices.Reverse(joined)
-	return append(dst, joined...)
-}
-
-func (l *list[K, S]) after(index uint64) []entry {
-	return l.entries[sort.Search(len(l.entries), func(i int) bool { return l.entries[i].index > index }):]
-}
-
-// Since appends the rewrites of a metric, or of all if it is "", after an index. It returns false if some may have been
-// forgotten.
-func (rs *Rewrites[K, S]) Since(dst []Rewrite[S], metric string, index uint64) ([]Rewrite[S], bool) {
-	if index >= rs.last || index < rs.trimmed {
-		return dst, index >= rs.trimmed
+	l.notes = append(l.notes, n)
+	rs.count++
+	if room := min(leastNotes+series/seriesPerNote, mostNotes); rs.count > room {
+		rs.shrink(room / 2)
 	}
-	collect := func(l *list[K, S]) {
-		for _, e := range l.after(index) {
-			dst = append(dst, Rewrite[S]{l.subjects[e.subject].series, e.minT, e.maxT})
+}
+
+func (n *Note) absorb(o Note) {
+	n.Range = n.Hull(o.Range)
+	n.Retired = n.Retired || o.Retired
+}
+
+// shrink leaves at most so many notes.
+func (rs *Rewrites) shrink(most int) {
+	var lengths []int
+	places := map[segment.Key]int{}
+	for _, l := range rs.metrics {
+		l.join(places)
+		lengths = append(lengths, len(l.notes))
+	}
+	share := fairShare(lengths, most)
+	rs.count = 0
+	for _, l := range rs.metrics {
+		l.drop(max(len(l.notes)-share, 0))
+		rs.count += len(l.notes)
+	}
+}
+
+// fairShare returns the greatest length to which lists must be cut, so that they have at most total items.
+func fairShare(lengths []int, total int) int {
+	slices.Sort(lengths)
+	for i, n := range lengths {
+		if share := total / (len(lengths) - i); n > share {
+			return share
 		}
+		total -= n
+	}
+	return math.MaxInt
+}
+
+// join puts each series' notes into its last. places must be empty, and is left so.
+func (l *list) join(places map[segment.Key]int) {
+	first := len(l.notes)
+	for _, n := range slices.Backward(l.notes) {
+		if i, ok := places[n.Key]; ok {
+			l.notes[i].absorb(n)
+			continue
+		}
+		first--
+		l.notes[first] = n
+		places[n.Key] = first
+	}
+	l.notes = l.notes[first:]
+	for _, n := range l.notes {
+		delete(places, n.Key)
+	}
+}
+
+// drop keeps only the range of the oldest notes, and gives up all spare room.
+func (l *list) drop(oldest int) {
+	for _, n := range l.notes[:oldest] {
+		if l.droppedUntil == 0 {
+			l.dropped = n.Range
+		}
+		l.dropped = l.dropped.Hull(n.Range)
+		l.droppedUntil = n.Index
+		if n.Retired {
+			l.forgotten = n.Index
+		}
+	}
+	l.notes = append([]Note(nil), l.notes[oldest:]...)
+}
+
+func (l *list) after(index uint64) []Note {
+	return l.notes[sort.Search(len(l.notes), func(i int) bool { return l.notes[i].Index > index }):]
+}
+
+// Since returns the notes of a metric, or of all if it is "", after an index. Other series may have changed within dropped, which
+// is empty if none has. Those were live at the time. ok is false if even that is not known.
+func (rs *Rewrites) Since(metric string, index uint64) (notes []Note, dropped segment.Range, ok bool) {
+	dropped = segment.NoTimes()
+	ok = index >= rs.forgotten
+	if !ok || index >= rs.last {
+		return nil, dropped, ok
+	}
+	collect := func(l *list) {
+		notes = append(notes, l.after(index)...)
+		if index < l.droppedUntil {
+			dropped = dropped.Hull(l.dropped)
+		}
+		ok = ok && index >= l.forgotten
 	}
 	if metric == "" {
 		for _, l := range rs.metrics {
 			collect(l)
 		}
-	} else if l := rs.metrics[metric]; l != nil {
+	} else if l := rs.metrics[segment.MetricHash(metric)]; l != nil {
 		collect(l)
 	}
-	return dst, true
+	return notes, dropped, ok
 }
 
-func (rs *Rewrites[K, S]) len() (n int) {
-	for _, l := range rs.metrics {
-		n += len(l.entries)
-	}
-	return n
-}
-
-// Sweep notes a sweep at index, and forgets the rewrites that have outlived keepSweeps.
-func (rs *Rewrites[K, S]) Sweep(index uint64) {
+// Sweep notes a sweep at index, and forgets the notes that have outlived keepSweeps.
+func (rs *Rewrites) Sweep(index uint64) {
 	cutoff := rs.sweeps[0]
 	rs.sweeps = [keepSweeps]uint64(append(rs.sweeps[1:], index))
-	if rs.len() <= keepAlways {
+	if max(rs.count, len(rs.metrics)) <= keepAlways && !rs.hasDropped() {
 		return
 	}
-	kept := map[string]*list[K, S]{}
-	rs.mentions = nil
+	kept := map[uint32]*list{}
+	rs.count = 0
 	for metric, l := range rs.metrics {
-		rest := l.after(cutoff)
-		if gone := len(l.entries) - len(rest); gone > 0 {
-			rs.trimmed = max(rs.trimmed, l.entries[gone-1].index)
+		if l.droppedUntil <= cutoff {
+			rs.forgotten = max(rs.forgotten, l.droppedUntil)
+			l.droppedUntil = 0
 		}
-		if len(rest) > 0 {
-			kept[metric] = rs.renew(l, rest)
+		if old := len(l.notes) - len(l.after(cutoff)); old > 0 {
+			rs.forgotten = max(rs.forgotten, l.notes[old-1].Index)
+			l.notes = append([]Note(nil), l.notes[old:]...)
+		}
+		if len(l.notes) > 0 || l.droppedUntil > 0 {
+			kept[metric] = l
+			rs.count += len(l.notes)
 		}
 	}
 	rs.metrics = kept
 }
 
-// renew returns a list with some of another's entries, and only their subjects.
-func (rs *Rewrites[K, S]) renew(old *list[K, S], entries []entry) *list[K, S] {
-	l := &list[K, S]{entries: slices.Clone(entries), folded: min(old.folded, len(entries))}
-	moved := make([]int, len(old.subjects)) // by old subject: 1 more than the new one
-	for i := range l.entries {
-		e := &l.entries[i]
-		if moved[e.subject] == 0 {
-			moved[e.subject] = 1 + rs.introduce(l, old.subjects[e.subject])
-		}
-		e.subject = moved[e.subject] - 1
-	}
-	return l
-}
-
-// Folded returns a copy to be read, with one rewrite for each series. Later changes do not touch it.
-func (rs *Rewrites[K, S]) Folded() Rewrites[K, S] {
-	out := *rs
-	out.mentions = nil
-	out.metrics = make(map[string]*list[K, S], len(rs.metrics))
-	for metric, l := range rs.metrics {
-		out.metrics[metric] = &list[K, S]{entries: l.appendFolded(nil), subjects: slices.Clip(l.subjects)}
-	}
-	return out
-}
-
-// Append encodes rs.
-func (rs *Rewrites[K, S]) Append(dst []byte, appendSeries func([]byte, S) []byte) []byte {
-	for _, index := range append(rs.sweeps[:], rs.trimmed, uint64(rs.len())) {
-		dst = binary.AppendUvarint(dst, index)
-	}
-	for metric, l := range rs.metrics {
-		for _, e := range l.entries {
-			dst = appendSeries(binary.AppendUvarint(wire.AppendString(dst, metric), e.index), l.subjects[e.subject].series)
-			dst = binary.AppendVarint(binary.AppendVarint(dst, e.minT), e.maxT)
+func (rs *Rewrites) hasDropped() bool {
+	for _, l := range rs.metrics {
+		if l.droppedUntil > 0 {
+			return true
 		}
 	}
-	return dst
+	return false
 }
 
-// ReadRewrites decodes what Append wrote.
-func ReadRewrites[K, S comparable](r *wire.Reader, readSeries func(*wire.Reader) (K, S)) (rs Rewrites[K, S]) {
-	for i := range rs.sweeps {
-		rs.sweeps[i] = r.Uvarint()
-	}
-	rs.trimmed = r.Uvarint()
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		metric, index := r.String(), r.Uvarint()
-		id, series := readSeries(r)
-		rs.Add(metric, index, id, Rewrite[S]{series, r.Varint(), r.Varint()})
-	}
-	return rs
+// Bytes returns about the memory that rs takes.
+func (rs *Rewrites) Bytes() int64 {
+	const perNote, perList = unsafe.Sizeof(Note{}) * 5 / 4, unsafe.Sizeof(list{}) + 32
+	return int64(rs.count)*int64(perNote) + int64(len(rs.metrics))*int64(perList)
 }

@@ -90,7 +90,7 @@ type Shard interface {
 	// TellChange tells readers that a series has changed in a range. With rewrite, they may have read that range already.
 	TellChange(slot uint32, changed segment.Range, rewrite bool)
 	// TellRetired is TellChange for a retired series. sibling is the slot of a live series of its metric.
-	TellRetired(key segment.Key, lset labels.Labels, sibling uint32, changed segment.Range)
+	TellRetired(key segment.Key, sibling uint32, changed segment.Range)
 
 	// Fail stops the shard, unless err is nil. Err returns the first such error.
 	Fail(err error)

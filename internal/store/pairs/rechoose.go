@@ -303,7 +303,7 @@ func (ch *Chooser) tellChanges(c *Choice, changed segment.Range, end shownEnd) {
 // tellRetired tells readers that a retired series has changed, because of a write to the live one in the slot sibling.
 func (ch *Chooser) tellRetired(m *member, sibling uint32, changed segment.Range) {
 	ch.outdate(m.key.Metric(), changed)
-	ch.shard.TellRetired(m.key, m.lset, sibling, changed)
+	ch.shard.TellRetired(m.key, sibling, changed)
 }
 
 // settle marks the members that dedup.Lead covers. The choice is known within a range.

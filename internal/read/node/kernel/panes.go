@@ -182,8 +182,13 @@ func (p *Panes) followLocked(sh *store.Shard) {
 		p.bytes.Store(0)
 	}
 	for _, w := range rewrites {
-		if ps := p.series[sh.Labels(w.Series).Hash()]; ps != nil {
-			maps.DeleteFunc(ps.panes, func(i int64, _ *partial.Tally) bool { return i*p.length <= w.MaxT && w.MinT < (i+1)*p.length })
+		isWritten := func(i int64, _ *partial.Tally) bool { return i*p.length <= w.MaxT && w.MinT < (i+1)*p.length }
+		if w.Any {
+			for _, ps := range p.series {
+				maps.DeleteFunc(ps.panes, isWritten)
+			}
+		} else if ps := p.series[sh.Labels(w.Series).Hash()]; ps != nil {
+			maps.DeleteFunc(ps.panes, isWritten)
 		}
 	}
 	p.pos = pos

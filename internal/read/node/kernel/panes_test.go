@@ -106,6 +106,29 @@ func TestPanesStayExactThroughLateSamplesRetirementAndRetention(t *testing.T) {
 	}
 }
 
+func TestPanesFollowARewriteThatNamesNoSeries(t *testing.T) {
+	r, level := rand.New(rand.NewPCG(1, 2)), 1.0
+	value := func() float64 { return level * r.Float64() }
+	ts, vs := every(0, 7*hour, 4000, value)
+	sh, s := oneSeries(t, ts, vs)
+	l, g := longQuantile(0.5, 6, leaf.None), leaf.Instant(7*hour)
+	p := NewPanes(l)
+	for range 2 { // The first sets a band, and the second fills the panes.
+		_, _, _ = finish(t, l, p, sh, s, g)
+	}
+	level = 1000
+	ts, vs = every(3*hour+1, 3*hour+100_000, 4000, value)
+	sh.AppendAll(labels.FromStrings("__name__", "m"), ts, vs)
+	for i := range 1000 {
+		sh.AppendAll(labels.FromStrings("__name__", "m", "other", fmt.Sprint(i)), []int64{2, 1}, []float64{1, 1})
+	}
+	got, _, err := finish(t, l, p, sh, s, g)
+	want, _, wantErr := finish(t, l, nil, sh, s, g)
+	if err := errors.Join(err, wantErr, oracle.Diff(oracle.Answer{Matrix: got.Matrix}, oracle.Answer{Matrix: want.Matrix}, oracle.Tolerance{})); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestPanesReadOnlyTheEndsOfAWindow(t *testing.T) {
 	ts, vs := every(0, 25*hour, 4000, rand.New(rand.NewPCG(1, 1)).ExpFloat64)
 	sh, s := oneSeries(t, ts, vs)

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 
@@ -25,6 +26,8 @@ const (
 	rewrite = store.Retirement + 1 + iota
 	// cut is a rewrite by the retention floor. It concerns only the summaries that reach the floor.
 	cut
+	// anyRewrite is a rewrite of series that the shard does not name. They have been live since the last news, so each has a group.
+	anyRewrite
 )
 
 // inboxBytes is what a place in an inbox counts as in the budget: a pointer, and as much again for the room to grow.
@@ -65,7 +68,11 @@ func (f *feed) followLocked() bool {
 	}
 	f.mark = mark
 	for _, w := range rewrites {
-		f.tellLocked(&news{store.Event{Kind: rewrite, Series: w.Series, Time: w.MinT}, w.MaxT})
+		if w.Any {
+			f.tellAllLocked(&news{store.Event{Kind: anyRewrite, Time: w.MinT}, w.MaxT})
+		} else {
+			f.tellLocked(&news{store.Event{Kind: rewrite, Series: w.Series, Time: w.MinT}, w.MaxT})
+		}
 	}
 	if floor > f.floor && f.tellCutLocked(floor) != nil {
 		f.lost.Store(true)
@@ -128,20 +135,35 @@ func (f *feed) tellLocked(n *news) {
 			}
 			f.parts = slices.Insert(f.parts, i, newEmptyPart(s, f))
 		}
-		p := f.parts[i]
-		if !sure || p.blind.Load() || (p.inboxBytes > s.total.step && s.total.isOverrun()) {
-			f.detachLocked(p)
-			p.makeBlind()
-			return
+		if f.deliverLocked(f.parts[i], n, sure, unpaid) {
+			unpaid = 0
 		}
-		if len(p.inbox) == 0 {
-			p.inboxFrom = f.mark
-		}
-		p.inbox = append(p.inbox, n)
-		p.chargeInboxLocked(inboxBytes + unpaid)
-		unpaid = 0
-		p.hasNews.Store(true)
 	})
+}
+
+// tellAllLocked gives news to every part.
+func (f *feed) tellAllLocked(n *news) {
+	f.revision.Add(1)
+	for _, p := range f.parts {
+		f.deliverLocked(p, n, true, int64(unsafe.Sizeof(*n)))
+	}
+}
+
+// deliverLocked puts news in a part's inbox, and charges so many bytes for it. If it cannot, it makes the part blind and returns false.
+func (f *feed) deliverLocked(p *part, n *news, sure bool, bytes int64) bool {
+	total := p.summary.total
+	if !sure || p.blind.Load() || (p.inboxBytes > total.step && total.isOverrun()) {
+		f.detachLocked(p)
+		p.makeBlind()
+		return false
+	}
+	if len(p.inbox) == 0 {
+		p.inboxFrom = f.mark
+	}
+	p.inbox = append(p.inbox, n)
+	p.chargeInboxLocked(inboxBytes + bytes)
+	p.hasNews.Store(true)
+	return true
 }
 
 // chargeInboxLocked needs feed.mu.
@@ -197,6 +219,7 @@ func (p *part) absorbLocked(sc *scratch) {
 		p.admitLocked(born)
 		born = born[:0]
 	}
+	everywhere := span{math.MaxInt64, math.MinInt64} // what every group has to repair
 	atOnce := int(p.summary.total.step / newcomerBytes)
 	for i, n := range inbox {
 		if i%atOnce == atOnce-1 && !p.mayGrowLocked() {
@@ -210,6 +233,8 @@ func (p *part) absorbLocked(sc *scratch) {
 				admit()
 			}
 			p.absorbChangeLocked(n)
+		case anyRewrite:
+			everywhere = span{min(everywhere.from, n.Time), max(everywhere.to, min(n.until, forever)+reach)}
 		default:
 			p.soilLocked(p.groupOfLocked(n.Series.Labels(), sc), n.Time, min(n.until, forever)+reach)
 			p.reviseRetireeLocked(n)
@@ -217,12 +242,20 @@ func (p *part) absorbLocked(sc *scratch) {
 	}
 	admit()
 	p.repoolLocked()
+	p.soilAllLocked(everywhere.from, everywhere.to)
 	if floor > p.floor {
-		until := p.feed.cutUntil(floor) + reach
-		for g := 0; g < len(p.groups) && until > p.lo; g++ {
-			p.soilLocked(int32(g), p.floor, until)
-		}
+		p.soilAllLocked(p.floor, p.feed.cutUntil(floor)+reach)
 		p.floor = floor
+	}
+}
+
+// soilAllLocked is soilLocked for every group.
+func (p *part) soilAllLocked(from, to int64) {
+	if max(from, p.lo) > min(to, p.sealed) {
+		return
+	}
+	for g := range p.groups {
+		p.soilLocked(int32(g), from, to)
 	}
 }
 
