@@ -1,12 +1,10 @@
-# An old version's end can come late after a node's restart
+# An old version's end is late or missing after a failed request
 
-**Open.** `TestAMetricThatMovesAnswersLikeItsTwin/with_faults` sends the same to a metric that moves and to one that stays. It failed once in the full suite on 63856b2e, and then in 1 of 24 runs on a loaded machine.
-The test is unchanged, and still in the suite.
+**Found by** `TestAMetricThatMovesAnswersLikeItsTwin/with_faults`, which failed once in the full suite and in 1 of 24 loaded runs. The model that followed up doubts then showed it with no restart: after a 503 and a retry, `sum(depth)` was 83 for 60.
 
-**What differs.** Both failures are alike. A node restarted during a move, about a second before the query, and so about when a library's new version first exported.
-An older version's series, which had one point, ended a step later in the metric that moves: at least one more minute of it showed. No stored point differed in those answers.
+**Cause.** A gateway asks for [that stale marker](../../docs/internals/otlp.md#ending-renamed-series) only while the new series is new to it. It remembered the series after the request's first round. If a later round failed, it had neither stored the marker nor learnt that two versions overlap, and the retry no longer asked.
+A moving metric makes a second round likely, which is why the twins differed.
 
-**Likely cause, by reading only.** A gateway asks for [that stale marker](../../docs/internals/otlp.md#ending-renamed-series) only while the new series is new to it. If a write fails after one metric's series has become known
-and before its marker is stored, the retry no longer asks. The marker then comes from another gateway's first export, or not at all, and the old series shows for up to five minutes.
+**Fix.** A series stays new until a request that has it has wholly succeeded, its follow-up included. Forgetting it after a failure was rejected, since a sender that has timed out can retry while the first try still runs. The cost is that a retry sends its new series' labels again.
 
-**Not tried.** A series could stay new until its request has wholly succeeded. We do not know whether 0.5.0 has the fault.
+**Test.** `TestAnOldVersionEndsWhereverTheFirstExportOfTheNewOneFails` fails the request after each number of entries. Four of those fail without the fix. The twins' test is unchanged.

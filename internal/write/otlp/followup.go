@@ -17,6 +17,8 @@ import (
 type followUp struct {
 	*Receiver
 	arrived route.Moment
+	// acquaint ends the newness of the request's series. Until then, a retry asks for the ends of their forerunners again.
+	acquaint func()
 
 	parts     []scrape // of failed scrapes that may have other parts
 	resumed   []item   // ups that follow a gap

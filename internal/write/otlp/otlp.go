@@ -91,7 +91,11 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 	if err != nil {
 		return Partial{}, err
 	}
-	return p, next.run(ctx)
+	if err := next.run(ctx); err != nil {
+		return p, err
+	}
+	next.acquaint()
+	return p, nil
 }
 
 // store is Write, but it leaves to next what needs the request's samples stored.
@@ -137,6 +141,7 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 	}
 	r.suspects.learn(req, app.senders)
 	r.overlaps.learn(app)
+	next.acquaint = req.Acquaint()
 	if r.History != nil {
 		next.plan(app, scrapes.parts)
 	}

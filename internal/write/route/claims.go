@@ -32,6 +32,7 @@ type claims struct {
 	presumed   map[int]int64            // by sender, until when an earlier request has made it suspect
 	ends       []*seriesEnd             // for each shard that one goes to in the next round
 	doubt      *batch.Claim             // the claim of every sample in the last round, if there are suspects
+	defined    []series                 // that the shards know now, and the gateway once the request has succeeded
 	findings   Findings
 }
 
