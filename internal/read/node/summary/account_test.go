@@ -155,3 +155,30 @@ func TestALargeBackfillWaitsForTheProcessAndLosesNothing(t *testing.T) {
 	require.True(t, a.whole())
 	require.Equal(t, 20_000, a.table.Len())
 }
+
+// A backlog's series overrun the budget just as the save takes in their news.
+func TestAPartThatDropsNewsDuringItsSaveIsNotRestored(t *testing.T) {
+	const pods = 300
+	w, l := newWorld(t, 1, Config{}), sumOf(false, "pod")
+	w.fleet(3, 4*hour)
+	id := w.add(l, plan.Window{Step: step, Span: 3 * hour})
+	w.settle()
+	for i := range pods {
+		age := int64(i/100) * 70 * minute // Only the series whose news is dropped have old samples.
+		w.write(named("m", "pod", "late"+strconv.Itoa(i)), w.now()-age, 1)
+	}
+	for range 500 { // The shard knows only roughly which of its last entries had old samples.
+		w.clock.Add(1)
+		w.write(pod(0), w.now(), 1)
+	}
+	parts := w.parts()
+	for _, p := range parts {
+		require.True(t, p.feed.follow())
+		p.summary.total.step = 16 * newcomerBytes
+		p.summary.total.isFull = func() bool { return true }
+	}
+	w.restart(func() { require.True(t, slices.ContainsFunc(parts, (*part).failed)) })
+	w.pass(replayWait, replayWait, nil)
+	w.served(id, l, w.last(3*hour, step))
+	require.Zero(t, w.restored())
+}

@@ -14,7 +14,7 @@ const (
 	fingerprint = "6fb4cf03dff39df3"
 	// revision rises with each change to a step's value or layout that leaves the fingerprint as it is, such as the fix of a
 	// rare case, or of a summary's upkeep.
-	revision = 2
+	revision = 3
 )
 
 // meaning names all that decides a stored step, besides its leaf and the shard's log. Builds with the same meaning share saved steps.

@@ -208,7 +208,8 @@ func (p *part) takeNews() (inbox []*news, floor int64) {
 	return inbox, f.floor
 }
 
-// absorbLocked takes in the feed's news and the retention floor. It reads no samples.
+// absorbLocked takes in the feed's news and the retention floor. It reads no samples. It may drop the news and
+// leave the part blind, so the caller must check usableLocked again before it answers from the part or saves it.
 //
 // A part that is starting may have selected a series in any of its lives. The news of those lives leaves it with the last.
 func (p *part) absorbLocked(sc *scratch) {

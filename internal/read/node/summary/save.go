@@ -183,10 +183,13 @@ func (p *part) describeLocked(sc *scratch) *saving {
 	if !p.usableLocked() || p.summary.window.Step == 0 || p.awaitsPurge() {
 		return nil
 	}
-	if !p.feed.follow() || p.blind.Load() {
+	if !p.feed.follow() {
 		return nil
 	}
 	p.absorbLocked(sc)
+	if !p.usableLocked() { // Following and absorbing can both drop news.
+		return nil
+	}
 	sv := &saving{
 		savingKey: p.savingKey(),
 		span:      span{p.from, p.completeLocked()},
