@@ -124,7 +124,7 @@ func (c *Cursor) lives(pages int) (Range, error) {
 			continue
 		}
 		o := pattern.OutlineOf(m)
-		if !o.Listed || o.Negated || len(o.Values) >= pages || o.Values[0] == "" {
+		if !o.Listed || o.Negated || len(o.Values) >= pages || slices.Contains(o.Values, "") {
 			continue
 		}
 		hull := NoTimes()
