@@ -27,9 +27,9 @@ func (r *StripReader) Falls() (_ []Fall, err error) {
 // listFalls needs no more of a tile or a block than its header, unless that is all there is to tell its ends by.
 func (r *StripReader) listFalls() error {
 	var (
-		latest   = &r.ends.latest // each lane's last value so far
-		begun    lane.Mask        // the lanes that have one
-		cutShort lane.Mask        // those that have had a part which goes on after the range
+		latest = &r.ends.latest // each lane's last value so far
+		begun  lane.Mask        // the lanes that have one
+		unsure lane.Mask        // those whose last value in range may be another
 	)
 	for i := range r.parts {
 		p := &r.parts[i]
@@ -37,10 +37,13 @@ func (r *StripReader) listFalls() error {
 		if s.from == s.to {
 			continue
 		}
-		// A header's last value may be from after the range, and a later file may have late samples from before that.
-		s.falls |= r.mayFall(p) | p.mask&cutShort
+		s.falls |= r.mayFall(p) | p.mask&unsure
+		// If the range cuts a part, its header's last value may be from outside. One from before the range hides that of an earlier part.
 		if s.to < s.end {
-			cutShort |= p.mask
+			unsure |= p.mask
+		}
+		if s.from > s.start {
+			unsure |= p.mask & begun
 		}
 		isLast := i == len(r.parts)-1
 		if isLast && begun == 0 {
