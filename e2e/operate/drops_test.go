@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/tenant/usage"
 )
@@ -289,4 +291,30 @@ func TestThePageShowsDropRulesAndBlockedQueriesAsText(t *testing.T) {
 	b.openAs(c, "bank", "")
 	b.await("#drops", "max(bank_orders)")
 	require.NotContains(t, b.text("#drops"), "shop")
+}
+
+// The gateway stays out of the map, since the only controller is paused before it returns.
+func TestSettingsHoldAtOnceOnAGatewayThatTheMapDoesNotList(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Gateways: 2, Flags: map[string][]string{"controller": {"--rebuild-after", "6s"}}})
+	far := c.At(c.Gateways[1].HTTP)
+	c.Gateways[1].Signal(syscall.SIGSTOP)
+	rig.Until(t, "the gateway is taken out", func() bool {
+		return !slices.ContainsFunc(c.Status().Members, func(m controlapi.MemberStatus) bool { return string(m.ID) == c.Gateways[1].ID })
+	})
+	for _, controller := range c.Controllers {
+		controller.Signal(syscall.SIGSTOP)
+	}
+	c.Gateways[1].Signal(syscall.SIGCONT)
+
+	for turn := range 3 {
+		metric := fmt.Sprint("orders", turn)
+		form := url.Values{"selector": {metric}}
+		rig.Until(t, "the rule is added", func() bool { return c.Post("/api/v1/admin/drops/add", form).Code == http.StatusOK })
+		far.Write(sampleOf(metric+`{wanted="no"}`, rig.Now(1), 1))
+		rig.Until(t, "the rule is removed", func() bool { return c.Post("/api/v1/admin/drops/remove", form).Code != http.StatusServiceUnavailable })
+		far.Write(sampleOf(metric+`{wanted="yes"}`, rig.Now(1), 1))
+		require.Zero(t, samplesOf(c.Client, metric+`{wanted="no"}`))
+		require.Equal(t, 1, samplesOf(c.Client, metric+`{wanted="yes"}`))
+	}
 }

@@ -107,6 +107,7 @@ type Agent struct {
 
 	roll roll
 
+	listing    atomic.Pointer[listing]
 	confirmed  atomic.Pointer[confirmation]
 	confirming chan struct{} // held by one confirm
 

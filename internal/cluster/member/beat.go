@@ -151,6 +151,9 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 	reply, update, err := callBy[controlapi.BeatReply](ctx, a, to, controlapi.BeatMethod, b, nil)
 	if err == nil && reply.Leads {
 		a.heed(h, to, b, reply, update)
+		if reply.Admitted {
+			a.listing.Store(a.listing.Load().renewed(sent, time.Now()))
+		}
 		if reply.Admitted && !reply.Fetch && !b.Fetching && !h.resting {
 			a.noteConfirmed(sent)
 		}

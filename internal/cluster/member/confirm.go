@@ -59,10 +59,7 @@ func (a *Agent) DefaultTenant(ctx context.Context) (string, error) {
 
 func (a *Agent) confirm() {
 	began := time.Now()
-	a.mu.Lock()
-	admitted := a.admitted
-	a.mu.Unlock()
-	if (admitted && a.fetch(probeTimeout)) || a.HearNodes() {
+	if a.LeadersMap() != nil || a.HearNodes() {
 		a.noteConfirmed(began)
 	}
 }

@@ -135,7 +135,7 @@ func (q *quotas) DropRules(id tenant.ID) *drop.Rules { return q.settings().drops
 
 // ConfirmDrops implements route.Drops. A removal returns only once each gateway has it, or is past its quotasLease.
 func (q *quotas) ConfirmDrops(ctx context.Context, id tenant.ID, used *drop.Rules) error {
-	if !q.freshen(ctx) {
+	if !q.mayDiscard(ctx) {
 		return errDropsStale
 	}
 	current := q.settings()

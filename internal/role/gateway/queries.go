@@ -65,11 +65,15 @@ func (q queries) own(req queriesRequest) (l running.List) {
 
 // peersOf returns the other gateways.
 func peersOf(p *process.Process, agent *member.Agent) []cluster.Member {
-	m := agent.Map()
+	return otherGateways(agent.Map(), p.Self.ID)
+}
+
+// otherGateways takes a map that may be nil.
+func otherGateways(m *cluster.Map, self cluster.ID) []cluster.Member {
 	if m == nil {
 		return nil
 	}
-	return slices.DeleteFunc(m.WithRole(cluster.Gateway), func(g cluster.Member) bool { return g.ID == p.Self.ID })
+	return slices.DeleteFunc(m.WithRole(cluster.Gateway), func(g cluster.Member) bool { return g.ID == self })
 }
 
 // askAll passes a request to every gateway, and names those that do not answer.

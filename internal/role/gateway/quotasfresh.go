@@ -14,6 +14,9 @@ import (
 // A gateway goes by its copy of the quotas only for quotasLease after it has looked for a newer one, and an edit that some gateway
 // has missed waits for as long. While their shard is silent, it is enough to have asked it and the other gateways, and to have found
 // no notice of a newer copy on another shard. A look by a gateway that reaches no shard at all counts for nothing.
+//
+// An edit knows only the gateways in the leading controller's map. So a gateway has that lease only while it is sure to be in that
+// map. Otherwise it looks for each request.
 
 const (
 	// quotasLease outlasts lookEvery and a look at which nobody answers, so no request waits because the shard is down.
@@ -71,7 +74,7 @@ func (q *quotas) keepFresh(ctx context.Context) {
 		if m := q.agent.Map(); q.areKnown(m) && time.Since(q.mirror.Load().SyncedAt()) > quotasTimeout {
 			began := time.Now()
 			looking.Go(func() {
-				inTouch := q.agent.HearNodes() && q.look(ctx, m)
+				inTouch := q.agent.HearNodes() && q.look(ctx, m) && q.isInMap()
 				q.looks.note(began, inTouch, q.mirror.Load().Get(quotasKey).Version)
 			})
 		}
@@ -86,20 +89,69 @@ func (q *quotas) look(ctx context.Context, m *cluster.Map) bool {
 	return q.readNotices(ctx)
 }
 
+// isInMap is false once the cluster has taken this gateway out. An edit then leaves no notice for it.
+func (q *quotas) isInMap() bool {
+	_, found := q.agent.Map().Members[q.process.Self.ID]
+	return found
+}
+
+// leaseFrom returns the time after which a look must have begun for a request to go by it.
+func (q *quotas) leaseFrom(request time.Time) time.Time {
+	since, listed := q.agent.ListedSince(request)
+	if !listed {
+		return request
+	}
+	if expired := request.Add(-quotasLease); expired.After(since) {
+		return expired
+	}
+	return since
+}
+
+// reread reports whether the quotas' shard has answered.
+func (q *quotas) reread(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, quotasTimeout)
+	defer cancel()
+	return q.mirror.Load().Sync(ctx) == nil
+}
+
 // freshen reports whether the quotas, which must be known, are within their lease. It waits for at most one new look.
 func (q *quotas) freshen(ctx context.Context) bool {
 	called := time.Now()
-	for called.Sub(q.mirror.Load().SyncedAt()) >= quotasLease {
-		ended, counted := q.looks.latest()
-		if called.Sub(counted) < quotasLease {
-			break
+	from := q.leaseFrom(called)
+	if q.hasLookedSince(from) {
+		return true
+	}
+	pulse.Wake(q.looks.wanted)
+	if q.reread(ctx) {
+		return true
+	}
+	for {
+		ended, _ := q.looks.latest()
+		if q.hasLookedSince(from) {
+			return true
 		}
 		pulse.Wake(q.looks.wanted)
 		if ended.After(called) || time.Since(called) > quotasWait || !pulse.Sleep(ctx, 5*time.Millisecond) {
 			return false
 		}
 	}
-	return true
+}
+
+func (q *quotas) hasLookedSince(t time.Time) bool {
+	if q.mirror.Load().SyncedAt().After(t) {
+		return true
+	}
+	_, counted := q.looks.latest()
+	return counted.After(t)
+}
+
+// mayDiscard is freshen for what cannot be undone. With no lease only the shard's own word will do, since the nodes that a look
+// reaches may be cut off from the controllers too.
+func (q *quotas) mayDiscard(ctx context.Context) bool {
+	if _, listed := q.agent.ListedSince(time.Now()); !listed {
+		return q.reread(ctx)
+	}
+	return q.freshen(ctx)
 }
 
 // awaitFloors suits engine.Config.AwaitFloors. A gateway that is cut off tries the read, whose error says more.

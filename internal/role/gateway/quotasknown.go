@@ -93,9 +93,7 @@ func (q *quotas) keepKnown(ctx context.Context) {
 
 func (q *quotas) fetch(ctx context.Context, m *cluster.Map) bool {
 	registers := q.mirror.Load()
-	reading, cancel := context.WithTimeout(ctx, quotasTimeout)
-	defer cancel()
-	if registers.Sync(reading) == nil {
+	if q.reread(ctx) {
 		return true
 	}
 	found := false
