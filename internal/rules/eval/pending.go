@@ -98,8 +98,7 @@ func (d *Doubts) lookBack(ctx context.Context) {
 	}
 	for after = max(after, earliest, d.unconfirmed.EditedAt); after < d.task.Span.At(-1); {
 		span := g.Grid.Span(after, d.task.Span.At(-1), schedule.BatchFor(len(d.before), schedule.MaxBatch))
-		rule, err := d.probe.Trailing(ctx, Task{Rule: d.task.Rule.InHindsight(), Span: span}, d.probe.Index)
-		if err != nil || d.absentAt.find(ctx, d.probe.Evaluator, Task{Rule: rule, Span: span}, pending, nil) != nil {
+		if d.absentAt.find(ctx, d.probe.Evaluator, Task{Rule: d.task.Rule.InHindsight(), Span: span}, pending, nil) != nil {
 			return
 		}
 		after = span.Last()

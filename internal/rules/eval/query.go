@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -47,13 +48,15 @@ type Evaluator struct {
 	ExternalURL    *url.URL
 	// MaxResultBytes, if set, is the most memory that the series of one evaluation of a recording rule may take.
 	MaxResultBytes int64
+	// WallClock, if set, lets a rule that is on time do without its ruleset.View.
+	WallClock func() time.Time
 }
 
 // Task asks for some evaluations of a rule.
 type Task struct {
 	Rule *ruleset.Rule
 	Span schedule.Span
-	Live bool // as in Query
+	Live bool // as in Query. Each time then takes a query of its own, which a summary may answer.
 	// Lingering is that of the last Alerted, for an alerting rule.
 	Lingering []labels.Labels
 	// Reserve, if set, is asked for the memory of each new alert. Those that it refuses are left out.
@@ -136,8 +139,8 @@ func (e *Evaluator) eachStep(ctx context.Context, task Task, out *appender, visi
 // eachTable runs a task's query, and returns only Transient errors. If the query fails otherwise, the span is halved until the
 // times that fail stand alone. So one bad step does not take its neighbours with it.
 func (e *Evaluator) eachTable(ctx context.Context, task Task, visit func(table) error) error {
-	if task.Span.N == 1 || task.Rule.Stepwise {
-		value, err := e.queryTrailing(ctx, task.query(), task.Rule.Trails)
+	if task.isOneQuery() {
+		value, err := e.queryAsLive(ctx, task)
 		t := task.tableOf(value, err)
 		if err == nil && task.admit != nil {
 			if err = task.admit(t.series); err != nil {
@@ -157,6 +160,10 @@ func (e *Evaluator) eachTable(ctx context.Context, task Task, visit func(table) 
 		return err
 	}
 	return e.eachTable(ctx, late, visit)
+}
+
+func (t Task) isOneQuery() bool {
+	return t.Span.N == 1 || (t.Rule.Stepwise && !t.Live && !t.Rule.HasViewIn(t.Span))
 }
 
 func (t Task) query() Query {

@@ -73,19 +73,3 @@ func (p senderProbe) checkShared(ctx context.Context, share float64) error {
 	}
 	return nil
 }
-
-// Trailing returns a task's rule as ruleset.Index.TrailingInputs has it, given the senders at either end of the task's times.
-// Its errors are Transient.
-func (e *Evaluator) Trailing(ctx context.Context, task Task, index ruleset.Index) (_ *ruleset.Rule, refusal error) {
-	g := task.Rule.Group
-	rule := index.TrailingInputs(task.Rule, func(s ruleset.Selector) bool {
-		return slices.ContainsFunc(slices.Compact([]int64{task.Span.First, task.Span.Last()}), func(at int64) bool {
-			sent, err := e.sentSamples(ctx, g, index, s, at-g.Offset)
-			if Transient(err) {
-				refusal = err
-			}
-			return err != nil || len(sent) > 0
-		})
-	})
-	return rule, refusal
-}

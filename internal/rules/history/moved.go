@@ -72,7 +72,7 @@ func (m Move) checkRange(index ruleset.Index, reader *ruleset.Rule, w ruleset.Wi
 		return err
 	}
 	selector := &ruleset.Rule{Group: &ruleset.Group{}, Query: ruleset.Selector{Matchers: w.Matchers}.String()}
-	unstored := index.Inline(selector, m.Now, func(*ruleset.Rule) (int64, bool) { return m.Now - 1, true })
+	unstored, _ := index.Inline(selector, m.Now, func(*ruleset.Rule) (int64, bool) { return m.Now - 1, true })
 	results, err := m.Series(unstored.Query)
 	if err != nil {
 		return err

@@ -207,7 +207,7 @@ func TestASubqueryTrailsAnotherGroupAfterAFaultAsItDoesLive(t *testing.T) {
 	})
 }
 
-func TestAnAlertDoesNotTrailASenderOfARecordedMetric(t *testing.T) {
+func TestAnAlertSeesASenderOfARecordedMetricUpToItsOwnTime(t *testing.T) {
 	scenario(t, "", func(t *testing.T, g *gateway) {
 		g.send("errors", 1, -time.Minute+time.Second, time.Hour)
 		g.loadAsWritten(`groups:
@@ -216,7 +216,7 @@ func TestAnAlertDoesNotTrailASenderOfARecordedMetric(t *testing.T) {
 		time.Sleep(time.Minute)
 		g.inflict(faults{nodesDown: true}, time.Minute)
 		g.heal(2 * time.Minute)
-		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("Silent").Done), 11*time.Second)
+		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("Silent").Done+ruleset.DefaultOffset), 11*time.Second)
 		require.Empty(t, g.notices("Silent"))
 	})
 }

@@ -213,9 +213,8 @@ func (s RuleState) hasLooseEnds() bool {
 
 // looseEndsTask returns a task with no times of its own, for a rule that has ended.
 func (r *round) looseEndsTask(rule *ruleset.Rule, inputsUntil int64) *task {
-	state := r.next.Rules[rule.ID]
-	t := &task{Task: eval.Task{Rule: rule, Span: rule.Group.Grid.Span(state.Done, state.Done, 0)}, state: state, memory: r.memoryOf(rule), inputsUntil: inputsUntil}
-	t.earlierSamples = r.earlierSamples()
+	done := r.next.Rules[rule.ID].Done
+	t := r.newTask(rule, rule.Group.Grid.Span(done, done, 0), inputsUntil)
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, rule.ID, bytes) }
 	return t
 }

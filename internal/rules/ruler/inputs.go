@@ -2,41 +2,71 @@ package ruler
 
 import (
 	"math"
+	"slices"
 
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
+// A rule evaluates a time only once each rule that it reads has stored the results that Prometheus would have by then. So its
+// result is the same whenever it is evaluated, and its query needs no change. Each wait is for a sample that is no later than
+// the time that the waiting rule's query is for, so only rules with the very same times could wait for each other in a circle.
+
+const (
+	// loopSlack is how far rules of different groups that read each other may be apart, in milliseconds. If they took strict
+	// turns, each would wait for the news of the other's result, and short intervals would fall behind.
+	loopSlack = 2000
+	// maxUpstream is the most selectors that are followed from a rule through those that it reads.
+	maxUpstream = 256
+)
+
 // readiness says how far a rule's inputs let it go.
 type readiness struct {
 	stored  int64         // the latest time for which all of them are ready
 	allowed int64         // the same, but for those that an alerting rule has stopped waiting for
-	foreign int64         // allowed, by only the inputs of other groups
+	foreign int64         // allowed, by only what this group cannot hasten: other groups, and the rules that wait for those
+	dueAt   int64         // no evaluation of the time due can begin before
 	stalled *ruleset.Rule // one that bars the time due, and cannot go on itself
 	held    bool          // such a one is RuleState.Held
 }
 
 // inputLimits is the latest times that some inputs allow.
 type inputLimits struct {
-	stored, allowed int64         // as in readiness
-	stalled, held   int64         // allowed, by only the inputs that are RuleState.Stalled, or Held
-	slowestStalled  *ruleset.Rule // the one that sets stalled
+	stored, allowed, foreign int64         // as in readiness
+	stalled, held            int64         // allowed, by only the inputs that are RuleState.Stalled, or Held
+	slowestStalled           *ruleset.Rule // the one that sets stalled
+	// onTime is what other groups would allow if they were on time. That rises no sooner than risesAt.
+	onTime, risesAt int64
 }
 
 func noInputLimits() inputLimits {
-	return inputLimits{stored: math.MaxInt64, allowed: math.MaxInt64, stalled: math.MaxInt64, held: math.MaxInt64}
+	const none = math.MaxInt64
+	return inputLimits{stored: none, allowed: none, foreign: none, stalled: none, held: none, onTime: none}
 }
 
 func (a inputLimits) and(b inputLimits) inputLimits {
 	a.stored = min(a.stored, b.stored)
 	a.allowed = min(a.allowed, b.allowed)
+	a.foreign = min(a.foreign, b.foreign)
 	a.held = min(a.held, b.held)
 	if b.stalled < a.stalled {
 		a.stalled = b.stalled
 		a.slowestStalled = b.slowestStalled
 	}
+	if b.onTime < a.onTime {
+		a.onTime = b.onTime
+		a.risesAt = b.risesAt
+	}
 	return a
+}
+
+// A reader is all that the limits of its inputs take from a rule.
+type reader struct {
+	group *ruleset.Group
+	// mayGoAhead says that it stops waiting for the rules that an outage holds up.
+	mayGoAhead bool
+	loops      bool // as ruleset.Index.Loops says
 }
 
 // prefixLimits has the limits of each prefix of the lists that inputs share. They hold for a whole round: when a rule's
@@ -44,63 +74,88 @@ func (a inputLimits) and(b inputLimits) inputLimits {
 type prefixLimits map[sharedList][]inputLimits
 
 type sharedList struct {
-	id       ruleset.ListID
-	kind     ruleset.InputKind
-	alerting bool // of the rule that waits
+	id   ruleset.ListID
+	kind ruleset.InputKind
+	reader
 }
 
+// readinessOf lets an alerting rule go ahead of held-up rules only if it can evaluate all of their expressions.
 func (r *round) readinessOf(rule *ruleset.Rule, inputs []ruleset.Input, due int64) readiness {
-	limits := r.limitsOfOwed(rule)
-	foreign := limits.allowed
-	for _, in := range inputs {
-		own := r.limitsOfInput(rule, in)
-		limits = limits.and(own)
-		if in.Kind == ruleset.Foreign {
-			foreign = min(foreign, own.allowed)
-		}
+	who := reader{group: rule.Group, mayGoAhead: rule.Alerting, loops: hasForeign(inputs) && r.index().Loops(rule)}
+	limits := r.limitsOfInputs(rule, who, inputs)
+	if limits.allowed > limits.stored && !r.canGoAhead(rule, min(limits.allowed, r.now)) {
+		who.mayGoAhead = false
+		limits = r.limitsOfInputs(rule, who, inputs)
 	}
-	ready := readiness{stored: limits.stored, allowed: limits.allowed, foreign: foreign, held: limits.held < due}
+	ready := readiness{stored: limits.stored, allowed: limits.allowed, foreign: limits.foreign, held: limits.held < due}
 	if limits.stalled < due {
 		ready.stalled = limits.slowestStalled
+	}
+	if limits.onTime < due {
+		ready.dueAt = limits.risesAt
 	}
 	return ready
 }
 
-func (r *round) limitsOfInput(rule *ruleset.Rule, in ruleset.Input) inputLimits {
+func hasForeign(inputs []ruleset.Input) bool {
+	return slices.ContainsFunc(inputs, func(in ruleset.Input) bool { return in.Kind == ruleset.Foreign })
+}
+
+func (r *round) limitsOfInputs(rule *ruleset.Rule, who reader, inputs []ruleset.Input) inputLimits {
+	limits := r.limitsOfOwed(rule, who)
+	for _, in := range inputs {
+		limits = limits.and(r.limitsOfInput(who, in))
+	}
+	return limits
+}
+
+func (r *round) limitsOfInput(who reader, in ruleset.Input) inputLimits {
 	if len(in.Rules) == 1 {
-		return r.limitsOfSource(rule, in.Rules[0], in.Kind)
+		return r.limitsOfSource(who, in.Rules[0], in.Kind)
 	}
 	if r.prefixes == nil {
 		r.prefixes = prefixLimits{}
 	}
-	list := sharedList{in.List(), in.Kind, rule.Alerting}
+	list := sharedList{in.List(), in.Kind, who}
 	byLength := r.prefixes[list]
 	if byLength == nil {
 		byLength = append(byLength, noInputLimits())
 	}
 	for i := len(byLength) - 1; i < len(in.Rules); i++ {
-		byLength = append(byLength, byLength[i].and(r.limitsOfSource(rule, in.Rules[i], in.Kind)))
+		byLength = append(byLength, byLength[i].and(r.limitsOfSource(who, in.Rules[i], in.Kind)))
 	}
 	r.prefixes[list] = byLength
 	return byLength[len(in.Rules)]
 }
 
-func (r *round) limitsOfSource(rule, source *ruleset.Rule, kind ruleset.InputKind) inputLimits {
+func (r *round) limitsOfSource(who reader, source *ruleset.Rule, kind ruleset.InputKind) inputLimits {
 	state, done, ok := r.progressOfInput(source, kind)
 	if !ok || (kind == ruleset.Reader && state.Stalled) { // A reader's view of one result is not worth a second stalled rule.
 		return noInputLimits()
 	}
-	return r.limitsOfState(rule, source, state, done, kind)
+	return r.limitsOfState(who, source, state, done, kind)
 }
 
-// limitsOfState lets an alerting rule go ahead of a recording rule that an outage has held up for eval.AlertsWait.
-func (r *round) limitsOfState(rule, source *ruleset.Rule, state RuleState, done int64, kind ruleset.InputKind) inputLimits {
+func (r *round) limitsOfState(who reader, source *ruleset.Rule, state RuleState, done int64, kind ruleset.InputKind) inputLimits {
+	allows := func(done int64) int64 {
+		return kind.Allows(who.group, source.Group, done) + r.slackOf(who, source, kind)
+	}
 	limits := noInputLimits()
-	limits.stored = kind.Allows(source, done, foreignSlack)
-	if rule.Alerting && r.isHeldUp(source, state) && (r.stateIsOut || r.now-done > eval.AlertsWait) {
+	limits.stored = allows(done)
+	if who.mayGoAhead && r.isGivenUp(source, state, done) {
+		// Senders' samples get as long to come as the source would have given them.
+		limits.allowed = max(limits.stored, r.now+who.group.Offset-source.Group.Delay)
+		limits.foreign = limits.allowed
 		return limits
 	}
 	limits.allowed = limits.stored
+	if kind == ruleset.Foreign {
+		limits.foreign = limits.stored
+		limits.onTime = allows(max(done, r.now))
+		limits.risesAt = source.Group.Grid.After(r.now)
+	} else if barred, ok := r.barredAt(source); ok {
+		limits.foreign = max(limits.stored, allows(barred))
+	}
 	if state.Stalled {
 		limits.stalled = limits.stored
 		limits.slowestStalled = source
@@ -111,10 +166,67 @@ func (r *round) limitsOfState(rule, source *ruleset.Rule, state RuleState, done 
 	return limits
 }
 
+// slackOf returns by how many milliseconds a reader may be ahead of a source, so that no two rules wait for each other.
+// The Index knows no loop through a replaced text. There it is enough that neither waits for a sample of its very own time.
+func (r *round) slackOf(who reader, source *ruleset.Rule, kind ruleset.InputKind) int64 {
+	switch {
+	case kind != ruleset.Foreign:
+		return 0
+	case who.loops && r.index().Loops(source):
+		return loopSlack
+	case who.group != r.rules.groups[r.key], source.Group != r.rules.groups[source.Group.Key]:
+		return 1
+	}
+	return 0
+}
+
+// barredAt returns the time past which a rule of the own group cannot go for now, as this round or the last has found it.
+func (r *round) barredAt(rule *ruleset.Rule) (int64, bool) {
+	if at, ok := r.barred[rule.ID]; ok {
+		return at, true
+	}
+	at, ok := r.lastBarred[rule.ID]
+	return at, ok
+}
+
+// isGivenUp reports whether alerts have waited long enough for a recording rule that an outage holds up: eval.AlertsWait while the
+// outage lasts, and as long again after it. They do not wait at all if the outage has taken the shard of the registers.
+func (r *round) isGivenUp(source *ruleset.Rule, state RuleState, done int64) bool {
+	if !r.isHeldUp(source, state) {
+		return false
+	}
+	since := source.Group.Grid.After(done)
+	if n := len(r.uptime.Outages); n > 0 && !r.uptime.Down(r.now) {
+		since = max(since, r.uptime.Outages[n-1].End)
+	}
+	return r.stateIsOut || r.now-since > eval.AlertsWait
+}
+
 // isHeldUp reports whether an outage stops a recording rule: by holding up its senders, or by refusing its queries or its writes.
 func (r *round) isHeldUp(rule *ruleset.Rule, state RuleState) bool {
 	isStopped := state.Stalled || r.stateIsOut
 	return state.Held || (!rule.Alerting && isStopped && r.uptime.Down(r.now))
+}
+
+// canGoAhead reports whether an alerting rule can do without the results that are not stored up to some time. It cannot while
+// a backlog of their samples gains ground, since it would only find those samples missing too.
+func (r *round) canGoAhead(rule *ruleset.Rule, until int64) bool {
+	upstream, _ := r.index().UpstreamRules(rule, maxUpstream)
+	isAwaited := func(source *ruleset.Rule) bool { return !source.Alerting && r.now < r.stateOf(source).AwaitedUntil }
+	if !r.uptime.Down(r.now) && slices.ContainsFunc(upstream, isAwaited) {
+		return false
+	}
+	_, ok := r.ahead(rule, until)
+	return ok
+}
+
+// ahead returns an alerting rule that evaluates the expressions of the recording rules which have not come to some time.
+func (r *round) ahead(rule *ruleset.Rule, last int64) (_ *ruleset.Rule, ok bool) {
+	return r.index().Inline(rule, last-rule.Group.Offset, func(source *ruleset.Rule) (sampledAt int64, behind bool) {
+		state := r.stateOf(source)
+		isLate := ruleset.Foreign.Allows(rule.Group, source.Group, state.Done) < last
+		return state.Done - source.Group.Offset, isLate || r.isHeldUp(source, state)
+	})
 }
 
 // unsureAfter returns the latest time that a rule may evaluate. While writes are stuck, it takes seconds to know whether that is
@@ -138,15 +250,4 @@ func (r *round) stateOf(rule *ruleset.Rule) RuleState {
 		return r.next.Of(rule)
 	}
 	return r.savedState(rule.Group.Key).Of(rule)
-}
-
-// ahead returns a task of an alerting rule that evaluates the expressions of the recording rules which are behind.
-func (r *round) ahead(t eval.Task) eval.Task {
-	last := t.Span.Last()
-	inlined := r.index().Inline(t.Rule, last-r.group.Offset, func(source *ruleset.Rule) (sampledAt int64, behind bool) {
-		state := r.stateOf(source)
-		isLate := source.Group.Grid.After(state.Done)+foreignSlack <= last
-		return state.Done - source.Group.Offset, isLate || r.isHeldUp(source, state)
-	})
-	return eval.Task{Rule: inlined, Span: t.Span, MaxSamples: t.MaxSamples}
 }

@@ -70,7 +70,7 @@ func (r *Ruler) lag() float64 {
 	oldest := now
 	for _, p := range r.owned() {
 		for _, rule := range p.group.Rules {
-			oldest = min(oldest, rule.Group.Grid.After(p.state.Of(rule).Done))
+			oldest = min(oldest, rule.Group.Grid.After(p.state.Of(rule).Done)+p.usualWait)
 		}
 	}
 	return float64(now-oldest) / 1000

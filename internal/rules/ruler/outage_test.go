@@ -321,17 +321,29 @@ func TestAnAlertGoesAheadOfARuleWhoseSendersCannotBeChecked(t *testing.T) {
 	})
 }
 
-func TestASlowSenderHoldsUpNoAlertThatReadsARule(t *testing.T) {
-	scenario(t, countOfBoth+`, {alert: Spike, expr: "spike > on() n"}`, func(t *testing.T, g *gateway) {
-		g.holdUpErrors(20 * time.Minute)
-		g.send("spike", 5, 4*time.Minute, time.Hour)
-		for lag := 20 * time.Minute; lag > 10*time.Minute; lag -= 2 * time.Minute {
-			g.heal(time.Minute)
-			g.send("errors", 1, -lag-time.Minute, -lag+2*time.Minute)
-		}
-		require.Contains(t, g.state("n").Error, "which an outage has held up")
-		require.NotEmpty(t, g.notices("Spike"))
-	})
+func TestAnAlertWaitsForTheRuleThatItReadsOnlyWhileABacklogGainsGround(t *testing.T) {
+	for _, outage := range []time.Duration{170 * time.Second, 280 * time.Second} {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			const alerts = `, {record: m, expr: n}, {alert: Few, expr: m < 2}, {alert: Spike, expr: "spike > on() m"}, {alert: Alone, expr: spike}`
+			scenario(t, countOfBoth+alerts, func(t *testing.T, g *gateway) {
+				g.holdUpErrors(outage)
+				g.send("spike", 5, 3*time.Minute, time.Hour)
+				for lag := outage; lag > time.Minute; lag -= 5 * time.Second {
+					g.heal(15 * time.Second)
+					g.send("errors", 1, -lag-15*time.Second, -lag+5*time.Second)
+				}
+				require.Contains(t, g.state("n").Error, "which an outage has held up")
+				require.NotEmpty(t, g.notices("Alone"))
+				require.Empty(t, g.notices("Few"))
+
+				stoppedAt := time.Now()
+				time.Sleep(8 * time.Minute)
+				require.NotEmpty(t, g.notices("Spike"))
+				require.NotEmpty(t, g.notices("Few"))
+				require.WithinDuration(t, stoppedAt, g.notices("Few")[0].at, 5*time.Minute)
+			})
+		})
+	}
 }
 
 func TestABriefAlertInALongOutageOfSomeShardsIsSent(t *testing.T) {

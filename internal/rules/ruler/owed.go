@@ -85,15 +85,20 @@ func (r *Ruler) owedBy(e *editedGroup) []*ruleset.Rule {
 }
 
 // standIn returns a recording rule that stores nothing up to its Group's Since, and may store something at any time after it.
-func standIn(key ruleset.Key, id uint64, metric string, done int64) *ruleset.Rule {
-	return &ruleset.Rule{Group: &ruleset.Group{Key: key, Since: done, Grid: schedule.Grid{Interval: 1}}, ID: id, Name: metric}
+// A State does not say whether an offset was written, so one of the default's length is taken for the default.
+func standIn(key ruleset.Key, id uint64, metric string, done, offset int64) *ruleset.Rule {
+	g := &ruleset.Group{Key: key, Since: done, Grid: schedule.Grid{Interval: 1}, Offset: offset}
+	if offset == ruleset.DefaultOffset {
+		g.Delay = offset
+	}
+	return &ruleset.Rule{Group: g, ID: id, Name: metric}
 }
 
 // owed returns stand-ins for the recording rules that are Behind. One that has ended may have times in the next text.
 func (s *State) owed(key ruleset.Key) (rules []*ruleset.Rule) {
 	for id, text := range s.Behind {
 		if state := s.Rules[id]; state.Metric != "" {
-			rules = append(rules, standIn(key, id, state.Metric, min(text.grid().After(state.Done)-1, text.Until)))
+			rules = append(rules, standIn(key, id, state.Metric, min(text.grid().After(state.Done)-1, text.Until), text.Offset))
 		}
 	}
 	return rules
@@ -104,16 +109,17 @@ func (r *Ruler) owedSinceEdit(e *editedGroup, s *State) (rules []*ruleset.Rule) 
 	for id, state := range s.Rules {
 		_, isBehind := s.Behind[id]
 		if due := s.grid().After(state.Done); state.Metric != "" && !isBehind && due <= e.since {
-			rules = append(rules, standIn(e.key, id, state.Metric, due-1))
+			rules = append(rules, standIn(e.key, id, state.Metric, due-1, s.Offset))
 		}
 	}
 	for _, text := range r.replacedEditions(e.key) {
 		if text.Since <= cmp.Or(s.Since, s.LastEvaluation) || text.Since == e.since {
 			continue
 		}
+		offset, _ := text.Spec.At(r.catalog().level).Offsets()
 		for _, spec := range text.Spec.Rules {
 			if spec.Record != "" {
-				rules = append(rules, standIn(e.key, 0, spec.Record, text.Since))
+				rules = append(rules, standIn(e.key, 0, spec.Record, text.Since, offset))
 			}
 		}
 	}
@@ -135,7 +141,7 @@ func (r *round) owedIndex() ruleset.Index {
 }
 
 // limitsOfOwed returns how far the rules of replaced texts let a rule go. Its own text's rules are among its inputs.
-func (r *round) limitsOfOwed(rule *ruleset.Rule) inputLimits {
+func (r *round) limitsOfOwed(rule *ruleset.Rule, who reader) inputLimits {
 	limits := noInputLimits()
 	for _, source := range r.owedIndex().ReadBy(rule) {
 		kind := ruleset.Foreign
@@ -143,10 +149,23 @@ func (r *round) limitsOfOwed(rule *ruleset.Rule) inputLimits {
 			kind = ruleset.Earlier
 		}
 		if kind == ruleset.Foreign || r.next.Behind[source.ID].Since < rule.Group.Since {
-			limits = limits.and(r.limitsOfState(rule, source, r.stateOf(source), source.Group.Since, kind))
+			limits = limits.and(r.limitsOfState(who, source, r.stateOf(source), source.Group.Since, kind))
 		}
 	}
+	limits.foreign = limits.allowed
 	return limits
+}
+
+// doneIn returns how far a rule is done in the times of a later text, as refit will find it. limitsOfOwed has its earlier times.
+func (t timetable) doneIn(g *ruleset.Group, done int64) int64 {
+	switch {
+	case t.Since == g.Since:
+	case t.Interval != g.Grid.Interval:
+		done = max(done, g.Since)
+	case t.grid() != g.Grid || t.Offset != g.Offset:
+		done = max(done, t.grid().Latest(g.Since))
+	}
+	return done + g.Offset - t.Offset
 }
 
 // progressOfInput returns the state of a rule's input, and how far it is done in the times of that input's text.
@@ -164,8 +183,8 @@ func (r *round) progressOfInput(source *ruleset.Rule, kind ruleset.InputKind) (s
 	at := s.timetableOfRule(source.Identity)
 	switch {
 	case kind == ruleset.Foreign:
-		if s.has(source.ID) && at.grid() != g.Grid && at.Since != g.Since { // limitsOfOwed has its earlier times.
-			done = max(done, g.Since)
+		if s.has(source.ID) {
+			done = at.doneIn(g, done)
 		}
 	case !s.has(source.Identity), s.hasEnded(source) && at.Since == g.Since:
 		return state, 0, false

@@ -78,8 +78,11 @@ func (r *round) lookBehind(ctx context.Context, t *task, b *Bookmark) {
 	if b.LookedAt != 0 { // A sample with the usual lag is none that a fault has held up.
 		watch.Until = min(watch.Until, b.LookedAt-eval.UsualLag)
 	}
-	for _, w := range r.withoutRecorded(t.Rule, b.Silence.Since).Windows() {
-		watch.Selectors = append(watch.Selectors, w.Matchers)
+	upstream, _ := r.index().UpstreamRules(t.Rule, maxUpstream)
+	for _, rule := range upstream {
+		for _, w := range rule.Windows() {
+			watch.Selectors = append(watch.Selectors, w.Matchers)
+		}
 	}
 	b.LookAt = r.now + max(eval.UsualLag, (r.now-b.Silence.Until)/20)
 	answers := r.askShards(ctx, []repair.Watch{watch})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,12 +16,14 @@ import (
 )
 
 const (
-	// foreignSlack is how long another group's evaluation may take, and the news of it, before its readers wait. In milliseconds.
-	foreignSlack = 2000
 	// liveAge is how old a time may be, in milliseconds, and still count as the present for the planner.
 	liveAge = 30_000
 	// liveInterval is the longest interval at which rules use summaries. The planner would drop one between rarer evaluations.
 	liveInterval = 5 * 60_000
+	// liveSteps is how many times may count as the present if they have waited together for another group.
+	liveSteps = 8
+	// viewedSteps is the most times of one task if each takes a query of its own.
+	viewedSteps = 32
 	// concurrentRules is how many rules of one group are evaluated at a time.
 	concurrentRules = 16
 	// writePoints is how many samples a round collects before it writes them.
@@ -46,6 +49,7 @@ type round struct {
 	prefixes prefixLimits
 	owed     *ruleset.Index   // set by owedIndex
 	barred   map[uint64]int64 // as in published
+	dueAt    map[uint64]int64 // as in readiness, by rule
 
 	changed    bool  // next must be saved
 	progressed bool  // some rule has finished an evaluation
@@ -54,13 +58,16 @@ type round struct {
 	probed     bool  // it has tried whether an outage is over
 	counts     counts
 
-	lookTimedOut atomic.Bool             // so the rest of the round makes no look
-	texts        map[uint64]*repair.Unit // by Unit.Text; set by earlierUnit
-	passes       []*repairPass           // to begin once the round counts
+	lookTimedOut atomic.Bool                                // so the rest of the round makes no look
+	texts        map[uint64]*repair.Unit                    // by Unit.Text; set by earlierUnit
+	units        map[*ruleset.Group]map[uint64]*repair.Unit // set by recordedInputs
+	passes       []*repairPass                              // to begin once the round counts
 }
 
 func (w *worker) newRound(c *catalog) *round {
 	r := &round{worker: w, rules: c, group: c.groupOrEmpty(w.key), barred: map[uint64]int64{}, now: w.Now().UnixMilli()}
+	r.dueAt = map[uint64]int64{}
+	r.units = map[*ruleset.Group]map[uint64]*repair.Unit{}
 	r.uptime, _ = w.savedUptime()
 	r.stateIsOut = r.uptime.Down(r.now) && w.standing() == schedule.Unsynced
 	r.noteHeldSenders()
@@ -87,6 +94,7 @@ func (r *round) run(ctx context.Context) bool {
 		}
 	}
 	r.group = running
+	r.lastBarred = r.barred
 	if r.progressed || r.refused {
 		r.next.Timing = Timing{r.now, time.Since(began).Seconds()}
 	}
@@ -115,6 +123,7 @@ func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*ta
 			continue
 		}
 		series := max(state.count(), len(state.Alerts))
+		r.dueAt[rule.ID] = ready.dueAt
 		common := min(ready.foreign, r.takeoverAfter(ctx, rule))
 		if common < r.now {
 			r.barred[rule.ID] = common
@@ -127,19 +136,33 @@ func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*ta
 			Grid: r.group.Grid, Done: state.Done, Inputs: allowed, Series: series, Now: r.now, Uptime: r.uptime,
 		})
 		if span.N > 0 {
-			live := r.now-span.First < liveAge && span.Step <= liveInterval
-			t := &task{Task: eval.Task{Rule: rule, Span: span, Live: live, MaxSamples: taskPoints}, state: state, memory: memory, missed: missed, inputsUntil: ready.stored}
-			t.first = t.Task
-			t.earlierSamples = r.earlierSamples()
-			if t.isAhead() {
-				t.first = r.ahead(t.Task)
-			}
+			t := r.newTask(rule, span, ready.stored)
+			t.missed = missed
 			tasks = append(tasks, t)
 		} else if ready.stalled != nil {
 			r.stall(rule, ready.held, fmt.Errorf("waiting for rule %q of group %q, which cannot be evaluated", ready.stalled.Name, ready.stalled.Group.Key.Name))
 		}
 	}
 	return tasks
+}
+
+// newTask takes inputsUntil as in task.
+func (r *round) newTask(rule *ruleset.Rule, span schedule.Span, inputsUntil int64) *task {
+	memory := r.memoryOf(rule)
+	t := &task{state: r.next.Rules[rule.ID], memory: memory, inputsUntil: inputsUntil, earlierSamples: r.earlierSamples()}
+	t.Task = eval.Task{Rule: rule, Span: withinBatch(memory.viewing, span), MaxSamples: taskPoints}
+	isPresent := span.N == 1 || (span.N <= liveSteps && hasForeign(memory.inputs))
+	t.Live = isPresent && r.now-span.First < liveAge && span.Step <= liveInterval
+	t.first = t.Task
+	t.first.Rule = memory.viewing
+	if span.N > 0 && t.isAhead() {
+		t.first.Rule, _ = r.ahead(memory.viewing, t.Span.Last()) // readinessOf has tried a later time.
+		t.first.Live = false
+	}
+	if t.state.Replay != nil && t.state.Replay.Held.End != 0 {
+		t.recordedInputs = r.recordedInputs(rule)
+	}
+	return t
 }
 
 func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
@@ -154,6 +177,7 @@ func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
 		r.memory[rule.ID] = memory
 	}
 	if memory.catalog != r.rules || memory.rule != rule {
+		memory.viewing = r.withView(rule)
 		memory.rule = rule
 		memory.catalog = r.rules
 		memory.inputs = r.index().Inputs(rule)
@@ -161,12 +185,33 @@ func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
 	return memory
 }
 
+// withView returns a rule as its queries are run. The round's tasks may call it concurrently.
+func (r *round) withView(rule *ruleset.Rule) *ruleset.Rule {
+	replaced := r.rules.tenants[r.key.Namespace.Tenant].replaced
+	if replaced == nil {
+		return rule
+	}
+	return r.index().WithReplaced(func(metric string) []*ruleset.Group { return replaced()[metric] }).WithView(rule)
+}
+
+// withinBatch shortens a span whose times take a query each, so that the group's other rules do not wait for long.
+func withinBatch(rule *ruleset.Rule, span schedule.Span) schedule.Span {
+	if span.N > viewedSteps && rule.HasViewIn(span) {
+		span.N = viewedSteps
+	}
+	return span
+}
+
 func (r *round) index() ruleset.Index { return r.rules.tenants[r.key.Namespace.Tenant].index }
 
 // stall shows why a rule cannot go on. Its alerts stay as they are.
 func (r *round) stall(rule *ruleset.Rule, held bool, why error) {
 	state := r.next.Rules[rule.ID]
-	isAsBefore := state.Stalled && held == (state.RefusedSince == 0)
+	awaitedUntil := state.AwaitedUntil
+	if memory := r.memory[rule.ID]; memory != nil {
+		awaitedUntil = memory.backlog.AwaitedUntil
+	}
+	isAsBefore := state.Stalled && held == (state.RefusedSince == 0) && awaitedUntil == state.AwaitedUntil
 	if isAsBefore && r.now-state.LastEvaluation < r.group.Grid.Interval { // Saving each retry would add to an overload.
 		return
 	}
@@ -176,9 +221,7 @@ func (r *round) stall(rule *ruleset.Rule, held bool, why error) {
 	if held {
 		state.RefusedSince = 0
 	}
-	if memory := r.memory[rule.ID]; memory != nil {
-		state.AwaitedUntil = memory.backlog.AwaitedUntil
-	}
+	state.AwaitedUntil = awaitedUntil
 	state.Error = errorText(why)
 	state.LastEvaluation = r.now
 	r.next.Rules[rule.ID] = state
@@ -329,7 +372,14 @@ func (r *round) pause() time.Duration {
 func (r *round) pauseOfRules() time.Duration {
 	now := r.Now()
 	untilNext := time.UnixMilli(r.group.Grid.After(r.now)).Sub(now)
-	behind := slices.ContainsFunc(r.group.Rules, func(rule *ruleset.Rule) bool { return r.group.Grid.After(r.next.Rules[rule.ID].Done) <= r.now })
+	behind := false
+	dueAt := int64(math.MaxInt64) // when the first of the rules that are behind can go on
+	for _, rule := range r.group.Rules {
+		if r.group.Grid.After(r.next.Rules[rule.ID].Done) <= r.now {
+			behind = true
+			dueAt = min(dueAt, r.dueAt[rule.ID])
+		}
+	}
 	switch {
 	case !behind && len(r.next.Behind) == 0:
 		return untilNext
@@ -337,6 +387,8 @@ func (r *round) pauseOfRules() time.Duration {
 		return min(retryPause<<min(r.refusals-1, maxDoublings), max(untilNext, schedule.Tick))
 	case r.progressed:
 		return 0
+	case len(r.next.Behind) > 0:
+		return schedule.Tick
 	}
-	return schedule.Tick
+	return max(min(time.UnixMilli(max(dueAt, r.now)).Sub(now), untilNext), schedule.Tick)
 }

@@ -138,6 +138,7 @@ type Ruler struct {
 
 // New returns a Ruler that is not running yet.
 func New(cfg Config) *Ruler {
+	cfg.WallClock = cfg.Clock.Now
 	r := &Ruler{
 		cfg: cfg, started: time.Now(), backlog: semaphore.NewWeighted(backlogPoints), repairing: semaphore.NewWeighted(concurrentRepairs),
 		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries, partBytes: maxPartBytes, stateBytes: maxStateBytes,

@@ -24,7 +24,9 @@ type task struct {
 	missed int
 
 	inputsUntil int64     // the latest time for which the rules that it reads have stored their results
-	first       eval.Task // what an alerting rule evaluates now. It is Task, unless that is ahead of its inputs.
+	first       eval.Task // what it evaluates now: Task with its view, and with the inputs inlined that it is ahead of
+	// recordedInputs is set if the rule has a Replay for late samples.
+	recordedInputs []recordedInput
 	// earlierSamples is how many of RuleState.Unwritten it tries to write.
 	earlierSamples int
 
@@ -116,8 +118,9 @@ func (r *round) evaluateRecording(ctx context.Context, t *task) {
 		return
 	}
 	t.Span = final
-	t.Afford = func(bytes int64) error { return r.affordResult(t, bytes) }
-	res, err := r.cfg.Record(ctx, t.Task, t.lastRecording())
+	t.first.Span = final
+	t.first.Afford = func(bytes int64) error { return r.affordResult(t, bytes) }
+	res, err := r.cfg.Record(ctx, t.first, t.lastRecording())
 	t.err = err
 	t.tally = res.Tally
 	t.Span.N = res.Steps
@@ -143,12 +146,6 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	}
 	t.Span = span
 	t.first.Span = span
-	isLate := r.now-span.First > foreignSlack
-	if t.first.Rule == t.Rule && (isLate || r.index().LooksBackOnDelayed(t.Rule)) {
-		if t.first.Rule, t.err = r.cfg.Trailing(ctx, t.first, r.senders(t).Index); t.err != nil {
-			return
-		}
-	}
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
 	doubts := r.cfg.Doubts(t.first, r.senders(t), t.state.Alerts, r.unconfirmed(t, provisional))

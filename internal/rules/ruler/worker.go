@@ -49,6 +49,7 @@ type worker struct {
 	keptBytes   int64 // charged to Ruler.lastResults
 	editions    editions
 	repairs     repairs
+	lastBarred  map[uint64]int64 // round.barred of the last round
 	// followsRestart says that the group's last owner was this gateway's previous process.
 	followsRestart bool
 
@@ -64,6 +65,7 @@ type ruleMemory struct {
 	inputs      []ruleset.Input
 	catalog     *catalog      // that inputs come from
 	rule        *ruleset.Rule // likewise
+	viewing     *ruleset.Rule // that rule, as round.withView returns it
 
 	// repeatsUntil is the latest time of which an attempt that left no Result may have stored samples.
 	repeatsUntil int64
@@ -84,6 +86,8 @@ type published struct {
 	firing  []notify.Batch
 	// barred has the time past which no owner could take a rule, if it waits for a pair or for another group.
 	barred map[uint64]int64
+	// usualWait is how long its rules may wait for other groups when all are on time, in milliseconds.
+	usualWait int64
 	// The round that made it ran from began until at.
 	began, at time.Time
 }
@@ -258,10 +262,20 @@ func (w *worker) erase(ctx context.Context) bool {
 	return err == nil
 }
 
+func (w *worker) usualWait(g *ruleset.Group) int64 {
+	for _, memory := range w.memory {
+		if hasForeign(memory.inputs) {
+			return max(ruleset.DefaultOffset-g.Offset, 0)
+		}
+	}
+	return 0
+}
+
 func (w *worker) publish(g *ruleset.Group, began time.Time, barred map[uint64]int64) {
 	p := &published{worker: w, group: g, state: w.state, base: w.base, unsaved: w.unsaved, barred: barred, began: began, at: w.Now()}
 	p.saved = w.savedState(w.key).State
 	p.firing = w.firingBatches(p)
+	p.usualWait = w.usualWait(g)
 	last := cmp.Or(w.published.Swap(p), &published{})
 	same := slices.EqualFunc(last.firing, p.firing, func(a, b notify.Batch) bool { return slices.Equal(a.Digests, b.Digests) })
 	if !same || len(p.state.Resolved) > 0 {

@@ -54,10 +54,14 @@ type Group struct {
 	Added  int64 // when the group was first loaded, or loaded again after a deletion
 	Grid   schedule.Grid
 	Offset int64 // how long before each time of Grid the queries are evaluated, and the samples dated
+	Delay  int64 // the part of Offset that its author did not write. Its readers wait for that long.
 	Rules  []*Rule
 	// Stages holds each rule once. A rule's inputs from the same evaluation are in earlier stages.
 	Stages [][]*Rule
 }
+
+// WrittenOffset returns the query_offset that the group's author wrote, or 0. Readers find it as they would in Prometheus.
+func (g *Group) WrittenOffset() int64 { return g.Offset - g.Delay }
 
 // Rule is a compiled rule.
 type Rule struct {
@@ -76,12 +80,10 @@ type Rule struct {
 	// HasTwin says that another rule of the group records the same metric, and that no fixed label tells their series apart.
 	HasTwin bool
 	Stage   int // in Group.Stages
-	// Trails is set by Index.TrailingInputs. A rule that has some is not Stepwise.
-	Trails []Trail
 
-	position int     // in Group.Rules
-	local    []Input // those in its own group
-	trails   bool    // it is a result of Index.TrailingInputs
+	position int         // in Group.Rules
+	local    []Input     // those in its own group
+	lagging  [][]lagging // by selector; set by Index.WithView
 }
 
 // Selector is one selector of a rule's query.
@@ -114,13 +116,9 @@ func Compile(ns Namespace, spec GroupSpec, since int64) *Group {
 	g.Hash = xxhash.Sum64String(g.Key.String())
 	g.Grid.Interval = millis(cmp.Or(spec.Interval, DefaultInterval))
 	g.Grid.Phase = int64(g.Hash % uint64(g.Grid.Interval))
-	if spec.QueryOffset != nil {
-		g.Offset = millis(*spec.QueryOffset)
-	}
-	if spec.delayed { // The evaluations move and the samples' times stay, so the switch leaves no uneven gap in a series.
-		g.Offset = DefaultOffset
-		g.Grid.Phase = (g.Grid.Phase + DefaultOffset) % g.Grid.Interval
-	}
+	g.Offset, g.Delay = spec.Offsets()
+	// A delay moves the evaluations, and the samples' times stay. So the switch leaves no uneven gap in a series.
+	g.Grid.Phase = (g.Grid.Phase + g.Delay) % g.Grid.Interval
 	namesakes := map[uint64]uint64{}
 	for i, s := range spec.Rules {
 		r := compileRule(g, s)

@@ -21,11 +21,17 @@ type Index struct {
 	byMetric     map[string][]*Rule
 	fixed        map[string]bool // the names of the labels that some rule sets
 	cache        *selectionCache
+	loops        *loopCache
 	replaced     func(metric string) []*Group // as WithReplaced takes it, or nil
 }
 
 // selection is the rules whose series a selector may read, in the order of the Index.
-type selection struct{ rules, reversed []*Rule }
+type selection struct {
+	rules, reversed []*Rule
+
+	findLagging sync.Once
+	lagging     []lagging
+}
 
 type selectionCache struct {
 	mu         sync.Mutex
@@ -39,6 +45,7 @@ func NewIndex(groups []*Group) Index {
 		starts: map[Key]int{}, ends: map[Key]int{}, byMetric: map[string][]*Rule{},
 		fixed: map[string]bool{model.MetricNameLabel: true, labels.AlertName: true},
 		cache: &selectionCache{byMatchers: map[string]*selection{}, checksLeft: baseChecks},
+		loops: &loopCache{},
 	}
 	for _, g := range groups {
 		x.starts[g.Key] = len(x.rules)
@@ -121,26 +128,36 @@ func (x Index) ReadBy(r *Rule) (sources []*Rule) {
 	return sources
 }
 
-// Upstream returns the selectors of r, and of the rules that it reads, directly or not. ok is false if they are more than limit.
-func (x Index) Upstream(r *Rule, limit int) (selectors []Selector, ok bool) {
-	queue := []*Rule{r}
-	for i := 0; i < len(queue); i++ {
-		selectors = append(selectors, queue[i].Selectors...)
-		if len(selectors) > limit {
-			return nil, false
+// UpstreamRules returns r, and the rules that it reads, directly or not. ok is false if it has stopped at a limit of selectors.
+func (x Index) UpstreamRules(r *Rule, limit int) (rules []*Rule, ok bool) {
+	rules = []*Rule{r}
+	selectors := 0
+	for i := 0; i < len(rules); i++ {
+		selectors += len(rules[i].Selectors)
+		if selectors > limit {
+			return rules[:max(i, 1)], false
 		}
-		for _, s := range x.selections(queue[i], false) {
+		for _, s := range x.selections(rules[i], false) {
 			if len(s.rules) > limit {
-				return nil, false
+				return rules[:i+1], false
 			}
 			for _, source := range s.rules {
-				if !slices.Contains(queue, source) {
-					queue = append(queue, source)
+				if !slices.Contains(rules, source) {
+					rules = append(rules, source)
 				}
 			}
 		}
 	}
-	return selectors, true
+	return rules, true
+}
+
+// Upstream returns the selectors of the UpstreamRules.
+func (x Index) Upstream(r *Rule, limit int) (selectors []Selector, ok bool) {
+	rules, ok := x.UpstreamRules(r, limit)
+	for _, rule := range rules {
+		selectors = append(selectors, rule.Selectors...)
+	}
+	return selectors, ok
 }
 
 // MetricsInWindows returns the first metrics, up to a limit, that rules read in windows of at most some length, and that none writes.

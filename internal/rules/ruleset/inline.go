@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
-// These bound the cost of an inlined query. A selector past them stays at its rules' last result.
+// These bound the cost of an inlined query. A query past them cannot be inlined.
 const (
 	maxInlined       = 64               // rules in one query
 	maxInlinedWindow = 24 * 60 * 60_000 // in milliseconds
@@ -25,12 +25,15 @@ type Progress func(*Rule) (sampledAt int64, behind bool)
 // as they are stored, and evaluates their expressions for later times. until is the last time that r is queried for.
 //
 // The copy's result is close to r's, but not equal: an expression is evaluated up to an interval away from its rule's times.
-func (x Index) Inline(r *Rule, until int64, progress Progress) *Rule {
+//
+// ok is false if some selector still lacks those results, as that of a rule which reads itself. The rest of the query would go
+// on without it, so that `time() - last_seen` would grow. No alert may come of such a copy.
+func (x Index) Inline(r *Rule, until int64, progress Progress) (_ *Rule, ok bool) {
 	inlined := *r
 	inlined.Selectors = nil
 	in := inliner{index: x, progress: progress, until: until, result: &inlined}
-	inlined.Query = in.query(r, scope{lag: r.Group.Offset})
-	return &inlined
+	inlined.Query = in.query(r, scope{lag: r.Group.WrittenOffset()})
+	return &inlined, !in.isPartial
 }
 
 type inliner struct {
@@ -39,13 +42,15 @@ type inliner struct {
 	until    int64
 	result   *Rule // gets the selectors that remain
 	count    int   // of the rules inlined
+	// isPartial says that a selector could not be inlined.
+	isPartial bool
 }
 
 // scope is what surrounds a part of an inlined query.
 type scope struct {
 	rules  []*Rule // whose expressions it is in
 	window int64   // the sum of the windows that it is in
-	lag    int64   // how far it is behind the present, by the query_offset of those rules and by selectors' offsets
+	lag    int64   // how far it is behind the present, by the written query_offset of those rules and by selectors' offsets
 }
 
 // verbatim is an expression that prints as some text.
@@ -116,9 +121,7 @@ func (in *inliner) selector(expr parser.Expr, v *parser.VectorSelector, window i
 	}
 	isCycle := slices.ContainsFunc(writers, func(w *Rule) bool { return slices.Contains(s.rules, w) })
 	if isCycle || in.count+len(writers) > maxInlined || s.window > maxInlinedWindow {
-		v.Timestamp = &cut
-		v.StartOrEnd = 0
-		v.OriginalOffset = 0
+		in.isPartial = true
 		return expr
 	}
 	in.count += len(writers)
@@ -179,8 +182,8 @@ func (in *inliner) series(matchers []*labels.Matcher, metrics []string, writers 
 
 // recorded returns a query for the series that a rule records.
 func (in *inliner) recorded(w *Rule, s scope) string {
-	further := w.Group.Offset - s.lag
-	s.lag = max(s.lag, w.Group.Offset)
+	further := w.Group.WrittenOffset() - s.lag
+	s.lag = max(s.lag, w.Group.WrittenOffset())
 	query := in.query(w, s)
 	if further > 0 { // Later samples may not have come yet.
 		query = latest(query, w.Group, parser.VectorSelector{OriginalOffset: time.Duration(further) * time.Millisecond})

@@ -55,6 +55,11 @@ func storedUntil(t *testing.T, g *Group, until int64) (all []promql.Series) {
 }
 
 func inlineLast(g *Group) *Rule {
+	inlined, _ := tryToInlineLast(g)
+	return inlined
+}
+
+func tryToInlineLast(g *Group) (_ *Rule, ok bool) {
 	return NewIndex([]*Group{g}).Inline(g.Rules[len(g.Rules)-1], lastAt, func(*Rule) (int64, bool) { return heldAt, true })
 }
 
@@ -70,7 +75,9 @@ func TestAnInlinedQueryGivesWhatTheRecordedSeriesWill(t *testing.T) {
 		g.Grid.Phase = 0
 		want := query(t, storedUntil(t, g, lastAt), expr)
 		require.NotEmpty(t, want, expr)
-		require.Equal(t, want.String(), query(t, storedUntil(t, g, heldAt), inlineLast(g).Query).String(), expr)
+		inlined, ok := tryToInlineLast(g)
+		require.True(t, ok, expr)
+		require.Equal(t, want.String(), query(t, storedUntil(t, g, heldAt), inlined.Query).String(), expr)
 	}
 }
 
@@ -89,19 +96,20 @@ func TestAnInlinedRuleKeepsItsQueryOffset(t *testing.T) {
 	late.Grid.Phase = 0
 	late.Offset = 2 * step
 	reader := compile(t, `{alert: A, expr: time() - f}`).Rules[0]
-	inlined := NewIndex([]*Group{late}).Inline(reader, lastAt, func(*Rule) (int64, bool) { return heldAt, true })
+	inlined, _ := NewIndex([]*Group{late}).Inline(reader, lastAt, func(*Rule) (int64, bool) { return heldAt, true })
 	require.EqualValues(t, 120, query(t, nil, inlined.Query)[0].Floats[0].F)
 }
 
-func TestWhatCannotBeInlinedStaysAtItsLastResult(t *testing.T) {
-	require.Contains(t, inlineLast(compile(t, `{record: a, expr: x or a}, {alert: A, expr: a}`)).Query, "x or a @ 600.000")
-	require.Equal(t, "rate(a[1w] @ 600.000)", inlineLast(compile(t, `{record: a, expr: x}, {alert: A, expr: "rate(a[1w])"}`)).Query)
-
+func TestAQueryThatCannotBeInlinedWholeSaysSo(t *testing.T) {
 	doubling := `{record: r0, expr: x}`
 	for i := range 40 {
 		doubling += fmt.Sprintf(", {record: r%d, expr: r%[2]d + r%[2]d}", i+1, i)
 	}
-	require.Less(t, len(inlineLast(compile(t, doubling)).Query), 64<<10)
+	for _, rules := range []string{doubling, `{record: a, expr: x or a}, {alert: A, expr: a}`, `{record: a, expr: x}, {alert: A, expr: "rate(a[1w])"}`} {
+		inlined, ok := tryToInlineLast(compile(t, rules))
+		require.False(t, ok, rules)
+		require.Less(t, len(inlined.Query), 64<<10)
+	}
 }
 
 func TestAnInlinedRuleListsTheSelectorsOfItsSenders(t *testing.T) {

@@ -36,19 +36,22 @@ const (
 	Later
 	// Reader has the waiting rule as a Later input, so it must read before the next result is written.
 	Reader
-	// Foreign is read by the waiting rule, and is in another group. Its results up to that time count.
+	// Foreign is read by the waiting rule, and is in another group. The results that Prometheus would have by then count.
 	Foreign
 )
 
-// Allows returns the latest time that the waiting rule may evaluate, if a rule of this kind is done up to some time.
-// A Foreign one may lack the evaluations of the last slack milliseconds, so that groups on time never wait for each other.
-func (k InputKind) Allows(source *Rule, done, slack int64) int64 {
-	next := source.Group.Grid.After(done)
+// Allows returns the latest time that a rule of some group may evaluate, if a source of this kind is done up to some time.
+//
+// A Foreign source must have stored each sample up to the time that the reader's query is for. A written offset that is longer
+// than the reader's hides the newest of those, as in Prometheus, so the reader does not wait for them. See Rule.ViewAt.
+func (k InputKind) Allows(reader, source *Group, done int64) int64 {
+	next := source.Grid.After(done)
 	switch k {
 	case Later:
 		return next
 	case Foreign:
-		return next - 1 + slack
+		hidden := max(source.WrittenOffset()-reader.WrittenOffset(), 0)
+		return next - source.Offset + hidden + reader.Offset - 1
 	default:
 		return next - 1
 	}

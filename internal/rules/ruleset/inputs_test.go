@@ -1,9 +1,12 @@
 package ruleset
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/level"
@@ -74,42 +77,84 @@ func TestARuleKeepsItsIDThroughEdits(t *testing.T) {
 	require.NotEqual(t, before[0].ID, before[1].ID)
 }
 
-func TestAnAlertTrailsTheGroupsThatRunBehindIt(t *testing.T) {
-	const expr = "rate(late[1m]) + late offset 5s + late offset 1h + max_over_time(late[1m:]) + prompt + ancient + raw"
-	specs, err := ParseFile([]byte(`groups:
-- {name: reader, query_offset: 5s, rules: [{alert: A, expr: "` + expr + `"}]}
-- {name: late, query_offset: 20s, rules: [{record: late, expr: raw}]}
-- {name: prompt, query_offset: 0s, rules: [{record: prompt, expr: raw}]}
-- {name: ancient, query_offset: 1h, rules: [{record: ancient, expr: raw}]}`))
+func compileFile(t *testing.T, file string) (groups []*Group) {
+	specs, err := ParseFile([]byte(file))
 	require.NoError(t, err)
-	var groups []*Group
-	for _, spec := range specs {
-		groups = append(groups, Compile(Namespace{}, spec, 0))
-	}
-	const want = "rate(late[45s] offset 15s) + late offset 15s + late offset 1h + max_over_time(late[1m:]) + prompt + ancient + raw"
-	require.Equal(t, want, NewIndex(groups).TrailingInputs(groups[0].Rules[0], func(Selector) bool { return false }).Query)
-}
-
-func TestAnAlertReadsAGroupWithTheDefaultOffsetThatMuchEarlier(t *testing.T) {
-	specs, err := ParseFile([]byte(`groups:
-- name: reader
-  rules:
-  - {alert: A, expr: "rate(late[1m]) + late + late offset 1h + max_over_time(late[1m:]) + rate(raw[1m])"}
-  - {alert: Newest, expr: "late + rate(raw[1m])"}
-- {name: late, rules: [{record: late, expr: raw}]}`))
-	require.NoError(t, err)
-	var groups []*Group
 	for _, spec := range specs {
 		groups = append(groups, Compile(Namespace{}, spec.At(level.Grown), 0))
 	}
-	index, isSent := NewIndex(groups), func(Selector) bool { return false }
-	require.True(t, index.LooksBackOnDelayed(groups[0].Rules[0]))
-	require.False(t, index.LooksBackOnDelayed(groups[0].Rules[1]))
+	return groups
+}
 
-	const want = "rate(late[1m] offset 15s) + late offset 15s + late offset 1h15s + max_over_time(late offset 15s[1m:]) + rate(raw[1m])"
-	trailing := index.TrailingInputs(groups[0].Rules[0], isSent)
-	require.Equal(t, want, trailing.Query)
-	require.Equal(t, want, index.TrailingInputs(trailing, isSent).Query, "a pending alert's check asks again")
-	_, err = parseExpr(want)
-	require.NoError(t, err)
+func TestAReaderWaitsForTheSamplesThatPrometheusWouldHave(t *testing.T) {
+	const due = 3_600_000 // the time of the source's next sample
+	for _, c := range []struct {
+		reader, source string
+		firstBarred    int64 // on the reader's clock
+	}{
+		{"0s", "null", due},
+		{"null", "null", due + DefaultOffset},
+		{"null", "0s", due + DefaultOffset},
+		{"1m", "null", due + 60_000},
+		{"5s", "20s", due + 20_000},
+		{"null", "5m", due + 300_000 + DefaultOffset},
+	} {
+		groups := compileFile(t, fmt.Sprintf(`groups: [{name: r, query_offset: %s, rules: [{record: a, expr: b}]},
+  {name: s, query_offset: %s, rules: [{record: b, expr: x}]}]`, c.reader, c.source))
+		source := groups[1]
+		source.Grid.Phase = source.Offset
+		require.Equal(t, c.firstBarred-1, Foreign.Allows(groups[0], source, due+source.Offset-1), c)
+	}
+}
+
+func TestOnlyRulesThatWaitForEachOtherAcrossGroupsLoop(t *testing.T) {
+	groups := compileFile(t, `groups:
+- {name: g, rules: [{record: ping, expr: pong}, {record: own, expr: own + b}, {record: a, expr: x}, {alert: After, expr: ping + c},
+    {record: early, expr: late + echo}, {record: late, expr: x}]}
+- {name: h, rules: [{record: pong, expr: ping + a}, {record: b, expr: x}, {record: c, expr: a}, {record: echo, expr: late}]}`)
+	index := NewIndex(groups)
+	var looping []string
+	for _, r := range index.rules {
+		if index.Loops(r) {
+			looping = append(looping, r.Name)
+		}
+	}
+	require.Equal(t, []string{"ping", "early", "late", "pong", "echo"}, looping)
+}
+
+func TestAViewHidesOnlyWhatAWrittenOffsetWouldInPrometheus(t *testing.T) {
+	groups := compileFile(t, `groups:
+- {name: reader, query_offset: 5s, rules: [{alert: A, expr: "max_over_time(n[1h:1s]) + raw"}, {alert: B, expr: 'n{by="usual"}'}]}
+- {name: late, interval: 10s, query_offset: 30s, rules: [{record: n, expr: raw, labels: {by: late}}]}
+- {name: ancient, interval: 10s, query_offset: 10m, rules: [{record: n, expr: raw, labels: {by: ancient}}]}
+- {name: usual, interval: 10s, rules: [{record: n, expr: raw, labels: {by: usual}}]}`)
+	for _, g := range groups {
+		g.Grid.Phase = g.Offset
+	}
+	const now = 3_600_000
+	newest := func(v *View, by string, phase int64) int64 {
+		s := promql.Series{Metric: labels.FromStrings("__name__", "n", "by", by)}
+		for at := phase; at <= now; at += 10_000 {
+			s.Floats = append(s.Floats, promql.FPoint{T: at})
+		}
+		seen := v.Of(s).Floats
+		return seen[len(seen)-1].T
+	}
+	index := NewIndex(groups)
+	require.Nil(t, index.WithView(groups[0].Rules[1]).ViewAt(now))
+	view := index.WithView(groups[0].Rules[0]).ViewAt(now)
+	require.Equal(t, []string{"n"}, view.Metrics())
+	require.EqualValues(t, now+10_000, view.Due)
+	require.EqualValues(t, now-30_000, newest(view, "late", 0))
+	require.EqualValues(t, now-600_000, newest(view, "ancient", 0))
+	require.EqualValues(t, now, newest(view, "usual", 0))
+	require.EqualValues(t, now-1, newest(view, "late", 9999), "a sender's samples")
+
+	// The group had no offset until 10 s ago, so it has stored its samples up to then.
+	groups[1].Since = now - 10_000
+	earlier := &Group{Key: groups[1].Key, Grid: groups[1].Grid}
+	index = NewIndex(groups).WithReplaced(func(string) []*Group { return []*Group{earlier} })
+	reader := index.WithView(groups[0].Rules[0])
+	require.EqualValues(t, now-10_000, newest(reader.ViewAt(now+5000), "late", 0))
+	require.EqualValues(t, now, newest(reader.ViewAt(now-20_000), "late", 0))
 }

@@ -34,6 +34,17 @@ func (s GroupSpec) At(l level.Level) GroupSpec {
 	return s
 }
 
+// Offsets returns the Offset and the Delay of the compiled Group.
+func (s GroupSpec) Offsets() (offset, delay int64) {
+	switch {
+	case s.delayed:
+		return DefaultOffset, DefaultOffset
+	case s.QueryOffset != nil:
+		return millis(*s.QueryOffset), 0
+	}
+	return 0, 0
+}
+
 // RuleSpec has the fields of rulefmt.Rule, and fixes their names in the stored JSON.
 type RuleSpec struct {
 	Record        string            `json:"record,omitempty" yaml:"record,omitempty"`

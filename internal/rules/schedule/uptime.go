@@ -83,8 +83,8 @@ type Hold struct {
 	FirstEnd int64 // that of its first outage
 }
 
-// due returns when senders must have brought the backlog of an outage that has ended. They get twice its length, up to MaxBuffered.
-func (o Outage) due() int64 { return o.End + min(2*(o.End-o.Start), MaxBuffered) }
+// Due returns when senders must have brought the backlog of an outage that has ended. They get twice its length, up to MaxBuffered.
+func (o Outage) Due() int64 { return o.End + min(2*(o.End-o.Start), MaxBuffered) }
 
 // Unsettled returns a Hold for each outage whose samples may still come, if a rule that is done up to some time has not got past it.
 // stillComing says that some are known to, so that senders are not yet due.
@@ -96,14 +96,14 @@ func (u Uptime) Unsettled(done, now int64, stillComing bool) (holds []Hold) {
 			continue
 		}
 		h := Hold{first, first.End}
-		due := first.due() // The calm between two outages does not count, or a hold would grow with each that it takes in.
+		due := first.Due() // The calm between two outages does not count, or a hold would grow with each that it takes in.
 		for _, next := range outages[i+1:] {
 			if next.Start < due {
 				h.End = next.End
-				due = max(due, next.due())
+				due = max(due, next.Due())
 			}
 		}
-		if h.End == 0 || now < h.due() || stillComing {
+		if h.End == 0 || now < h.Due() || stillComing {
 			holds = append(holds, h)
 		}
 	}

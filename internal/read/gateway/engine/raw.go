@@ -119,6 +119,12 @@ type View interface {
 	Reach() int64
 }
 
+// A PartialView changes only the series of some metrics. Shards evaluate the selectors of the others, as usual.
+type PartialView interface {
+	View
+	Metrics() []string
+}
+
 func (s *rawStorage) findVisible(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
 	view := s.r.req.Visible
 	if view == nil {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ type splitKey struct {
 	scope        tenant.Scope
 	everyReplica bool
 	onlySamples  bool
+	viewed       string
 	mode         split.Mode
 	text         string
 	lookback     int64
@@ -63,9 +65,12 @@ type leafRecord struct {
 // split returns a request's query, with the record that its text has or a new one.
 func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback, OnlySamples: req.onlySamples}
+	if view, ok := req.Visible.(PartialView); ok {
+		times.OfMetrics = view.Metrics()
+	}
 	key := splitKey{
 		scope: req.scope, onlySamples: req.onlySamples, mode: mode, text: req.Query, lookback: req.Lookback,
-		scale: times.Scale(), instant: req.Step == 0, everyReplica: req.EveryReplica,
+		scale: times.Scale(), instant: req.Step == 0, everyReplica: req.EveryReplica, viewed: strings.Join(times.OfMetrics, "\xff"),
 	}
 	now := e.cfg.Now()
 	known := e.records.Get(key, now)

@@ -115,7 +115,7 @@ func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) 
 		s.q.ForResets = true
 		return ch, false
 	}
-	if s.q.times.OnlySamples {
+	if s.q.times.wantsSamples(vs) {
 		return ch, false
 	}
 	// A leaf can stand for an @ only where the engine evaluates the selector once, outside any subquery with an offset or @.

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -35,8 +37,18 @@ const (
 // Times are the times that a query is asked for, in milliseconds. Step 0 is an instant, with Start equal to End.
 type Times struct {
 	Start, End, Step, Lookback int64
-	// OnlySamples makes every leaf one of samples, for a gateway that must leave out the older ones.
+	// OnlySamples makes every leaf one of samples, for a gateway that must leave some out.
 	OnlySamples bool
+	// OfMetrics, if set, confines OnlySamples to the selectors that may read one of these metrics.
+	OfMetrics []string
+}
+
+func (t Times) wantsSamples(vs *parser.VectorSelector) bool {
+	mayRead := func(metric string) bool {
+		excludes := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(metric) }
+		return !slices.ContainsFunc(vs.LabelMatchers, excludes)
+	}
+	return t.OnlySamples && (t.OfMetrics == nil || slices.ContainsFunc(t.OfMetrics, mayRead))
 }
 
 // Query is a query text, split either for instants or for ranges. Only the leaves of a range allow sketches.
