@@ -124,6 +124,7 @@ func TestADefaultQuotaAndALimitForEachMetric(t *testing.T) {
 	}
 	setQuota(c.Client, "--default", "--series", "10", "--retention", "1h")
 	setQuota(c.Client, "large", "--series", "1000", "--series-per-metric", "30")
+	require.Contains(t, succeed(c.Client, "tenants", "set", "small", "--series", "0"), "The quota of small: 10 series, kept for 1 hour.")
 	small, large := c.Of("small").At(c.Gateways[1].HTTP), c.Of("large")
 
 	for _, tenant := range []rig.Client{small, c.Client} {

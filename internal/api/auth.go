@@ -5,9 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -75,6 +73,7 @@ func (k Keyring) Grants(token string) []Grant {
 // A text of comments alone has no tokens. An empty one is an error, since that is how a file looks while it is replaced.
 func ParseTokens(text string) (Keyring, error) {
 	keys := Keyring{}
+	text = strings.TrimPrefix(text, "\uFEFF") // Some editors on Windows begin a file with this mark.
 	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
 	for i, line := range strings.Split(text, "\n") {
 		words := strings.Fields(line)
@@ -169,9 +168,5 @@ func tokenOf(r *http.Request) string {
 
 // rebound reports whether a web page reached us under a name. After DNS rebinding such a page passes for same-origin.
 func rebound(r *http.Request) bool {
-	if r.Header.Get("Origin")+r.Header.Get("Referer") == "" {
-		return false
-	}
-	host := (&url.URL{Host: r.Host}).Hostname()
-	return host != "localhost" && net.ParseIP(host) == nil
+	return r.Header.Get("Origin")+r.Header.Get("Referer") != "" && hasForeignHost(r)
 }

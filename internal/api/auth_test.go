@@ -27,6 +27,14 @@ func TestAnotherSitesPageCannotUseAnAdminRoute(t *testing.T) {
 	}
 }
 
+func TestATokenFileMayBeginWithAByteOrderMark(t *testing.T) {
+	for _, text := range []string{"\uFEFF# for Grafana\r\nread 51d7a8\r\n", "\uFEFFread 51d7a8"} {
+		keys, err := ParseTokens(text)
+		require.NoError(t, err)
+		require.Equal(t, []Grant{{Scope: Read}}, keys.Grants("51d7a8"))
+	}
+}
+
 func TestATokenFileWorksWithAnyLineEnds(t *testing.T) {
 	for _, end := range []string{"\n", "\r\n", "\r"} {
 		keys, err := ParseTokens("# for Grafana" + end + "read 51d7a8" + end + "write 0c44e1" + end)

@@ -45,13 +45,17 @@ type params struct {
 }
 
 func readParams(w http.ResponseWriter, r *http.Request) *params {
+	return readParamsUpTo(w, r, maxFormBytes)
+}
+
+func readParamsUpTo(w http.ResponseWriter, r *http.Request, most int64) *params {
 	p := &params{r: r}
-	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	r.Body = http.MaxBytesReader(w, r.Body, most)
 	if r.URL.Path == remoteReadPath { // whatever its Content-Type says
 		p.body, p.err = readBody(r)
 	}
 	err := r.ParseForm()
-	if multi := r.ParseMultipartForm(maxFormBytes); err == nil && !errors.Is(multi, http.ErrNotMultipart) {
+	if multi := r.ParseMultipartForm(most); err == nil && !errors.Is(multi, http.ErrNotMultipart) {
 		err = multi
 	}
 	intake.From(r.Context()).Done()

@@ -69,6 +69,9 @@ func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Requ
 	if err != nil {
 		return r, new(classify(err))
 	}
+	if scope == Write && tenants == tenant.All { // No tenant's quota or drop rules would apply.
+		return r, forbidden("only history may be written for all tenants at once: remove %s, and name the tenant in X-Scope-OrgID", AllTenants)
+	}
 	if serves != wholeCluster {
 		if isPinnedElsewhere(r.URL, tenants) {
 			return r, forbidden("the command is now for other tenants than when it began, since its token or the default tenant has changed. " +

@@ -108,6 +108,28 @@ func TestOnlyAnAdminsWriteMayBeHistory(t *testing.T) {
 	}
 }
 
+func TestOnlyHistoryMayBeWrittenForAllTenants(t *testing.T) {
+	keys, err := ParseTokens("write team shop\nwrite anyones\nadmin operator")
+	require.NoError(t, err)
+	s, _ := newServer(Config{
+		Writer: routetest.New(3).Writer(t, route.Config{}), Grants: keys.Grants,
+		DefaultTenant: func(context.Context) (string, error) { return "ops", nil },
+	})
+	write := func(token, url string) int {
+		r, w := httptest.NewRequest(http.MethodPost, url, strings.NewReader("\x00")), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+token)
+		s.ServeHTTP(w, r)
+		return w.Code
+	}
+	for _, path := range []string{"/api/v1/write", "/api/v1/push", "/api/v1/otlp/v1/metrics", "/otlp/v1/metrics", "/v1/metrics"} {
+		for _, token := range []string{"anyones", "operator"} {
+			require.Equal(t, http.StatusForbidden, write(token, path+"?all_tenants=true"), "%s on %s", token, path)
+		}
+	}
+	require.Equal(t, http.StatusNoContent, write("team", "/api/v1/write?all_tenants=true"), "all that this token opens is one tenant")
+	require.Equal(t, http.StatusNoContent, write("operator", "/api/v1/write?history=true&all_tenants=true"))
+}
+
 func TestAHeadersClaimToBeARuleIsOnlyAClientsWord(t *testing.T) {
 	s, e := newServer(Config{})
 	r := httptest.NewRequest(http.MethodGet, "/api/v1/query?query=up", nil)

@@ -21,7 +21,7 @@ import (
 type tenantsCmd struct {
 	remote
 	List  tenantsListCmd  `cmd:"" default:"1" help:"Show each tenant's series, samples, bytes, queries and quota (the default)."`
-	Set   tenantsSetCmd   `cmd:"" help:"Change parts of a tenant's quota, or of the default one, or the OTLP attributes that are promoted. 0 removes a limit."`
+	Set   tenantsSetCmd   `cmd:"" help:"Change parts of a tenant's quota, or of the default one, or the OTLP attributes that are promoted. 0 unsets a limit, so that the default quota's holds."`
 	Costs tenantsCostsCmd `cmd:"" help:"Show one tenant's metrics and labels that no query or rule has read, its costliest dashboards, and what it could drop."`
 }
 
@@ -130,7 +130,9 @@ func (cmd tenantsSetCmd) Run(c console, parent *tenantsCmd) error {
 	}
 	var set usage.Set
 	return parent.show(c, http.MethodPost, "/api/v1/admin/tenants", form, &set, func(s *sheet) {
-		if setsQuota {
+		if setsQuota && set.InForce != nil {
+			s.line("%s: %s. The default quota gives the limits that the tenant does not set.", owner, quotaText(*set.InForce))
+		} else if setsQuota {
 			s.line("%s: %s.", owner, quotaText(set.Quota))
 		}
 		printPromoted(s, cmd.Name, set.Promoted)

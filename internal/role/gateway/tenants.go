@@ -253,7 +253,11 @@ func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 		}
 		return cmp.Or(addListed(&q.Drops, storedBytes, added.Drops...), addListed(&q.Blocked, storedBytes, added.Blocked...), promote(q, storedBytes))
 	})
-	return usage.Set{Quota: set.Quota, Promoted: set.Promoted.Last()}, err
+	reply := usage.Set{Quota: set.Quota, Promoted: set.Promoted.Last()}
+	if inForce := set.Quota.Or(t.all()[limit.Defaults]); inForce != set.Quota {
+		reply.InForce = &inForce
+	}
+	return reply, err
 }
 
 // listsOf returns the drop rules and the blocked queries in a request's form, which must have been parsed.

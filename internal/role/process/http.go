@@ -145,6 +145,9 @@ type Mortal interface {
 // Serve answers HTTP until ctx ends or the part does.
 func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) error {
 	server, failed := handler.HTTPServer(), make(chan error, 1)
+	if !p.HTTP.guarded() && !p.HTTP.NoAuth {
+		server.Handler = api.OnlyLocalNames(server.Handler)
+	}
 	p.markRun(servingLength)
 	var door door
 	door.guard(server)

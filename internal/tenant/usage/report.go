@@ -70,5 +70,7 @@ type UnreadLabel struct {
 // Set is the JSON of POST /api/v1/admin/tenants.
 type Set struct {
 	limit.Quota
+	// InForce is set if the default quota adds limits to the tenant's own.
+	InForce  *limit.Quota    `json:"in_force,omitempty"`
 	Promoted *promote.Change `json:"promoted_attributes,omitempty"`
 }
