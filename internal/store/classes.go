@@ -53,17 +53,21 @@ func (c *classes) needs(name string) bool { return slices.Contains(c.names, name
 
 // classify numbers the classes of a view, if so many of its series are worth that. typed says that they may differ in name,
 // type or unit.
-func (sel *Selection) classify(m *index.Metric, view *index.View, src index.Source, series int, typed bool) {
+func (sel *Selection) classify(from index.Table, view *index.View, src index.Source, series int, typed bool) {
 	names := sel.names
 	if names == nil || series <= fewSeries {
 		return
 	}
 	if sel.classes.without {
-		names = slices.DeleteFunc(m.Names(src, &sel.trials), func(name string) bool { return !sel.classes.needs(name) })
+		all, ok := from.Names(src, &sel.trials)
+		if !ok {
+			return
+		}
+		names = slices.DeleteFunc(all, func(name string) bool { return !sel.classes.needs(name) })
 	} else if typed {
 		names = sel.classes.names
 	}
-	sel.classes.last += m.Classify(view, names, src, &sel.trials, sel.classes.last+1, math.MaxInt32)
+	sel.classes.last += from.Classify(view, names, src, &sel.trials, sel.classes.last+1, math.MaxInt32)
 }
 
 // recentClasses has the labels of some classes of live series.

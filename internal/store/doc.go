@@ -21,6 +21,7 @@
 //	paged      the arrays of series and strips
 //	labelpool  the labels of live series
 //	index      matchers over live series
+//	kept       the budget of what can be rebuilt
 //	change     what was written since a position
 //
 // Each feature beside that path has a package, and a file of the same name here that connects the two:

@@ -9,14 +9,15 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/kept"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
 // liveSource is the index.Source of the live series.
-type liveSource state
+type liveSource Shard
 
-func (st *state) indexSource() *liveSource { return (*liveSource)(st) }
+func (sh *Shard) indexSource() *liveSource { return (*liveSource)(sh) }
 
 func (src *liveSource) Members(dst []index.Member, slots []uint32) []index.Member {
 	for _, slot := range slots {
@@ -27,6 +28,8 @@ func (src *liveSource) Members(dst []index.Member, slots []uint32) []index.Membe
 }
 
 func (src *liveSource) Live(id head.StripID) lane.Mask { return src.arena.Live(id) }
+
+func (src *liveSource) Budget() *kept.Budget { return src.kept }
 
 func (src *liveSource) Get(r labelpool.Ref, label string) string { return src.live.pool.Get(r, label) }
 
@@ -47,23 +50,40 @@ func (sh *Shard) readingIndexes(step func()) {
 	})
 }
 
+// releaseIndexes ends a reader's hold on indexes.
+func (sh *Shard) releaseIndexes(ts *index.Trials) {
+	ts.Release()
+	sh.store.kept.Trim()
+}
+
+// dropRebuildable gives the budget back all that a closing shard has. A read that is still building counts no more. It needs mu for writing.
+func (sh *Shard) dropRebuildable() {
+	sh.kept = nil
+	for _, m := range sh.live.metrics {
+		m.Reset()
+	}
+	sh.nameless.drop()
+	sh.limboIndexes.drop()
+	sh.arena.SetTails(nil)
+}
+
 // matches reports whether every matcher accepts a live series.
-func (st *state) matches(slot uint32, ms []*labels.Matcher) bool {
-	return index.MatchesRef(st.indexSource(), st.live.labelsAt(slot), ms)
+func (sh *Shard) matches(slot uint32, ms []*labels.Matcher) bool {
+	return index.MatchesRef(sh.indexSource(), sh.live.labelsAt(slot), ms)
 }
 
 // selectLatestFirst returns the slots of a metric's series that match, by their newest samples. All copies of a shard agree on
 // that order, and a move keeps it but for ties.
-func (st *state) selectLatestFirst(m *metric, ms []*labels.Matcher) []uint32 {
-	hits, series := m.Select(nil, ms, st.indexSource(), nil)
+func (sh *Shard) selectLatestFirst(m *metric, ms []*labels.Matcher) []uint32 {
+	hits, series, _ := m.Select(nil, ms, sh.indexSource(), nil)
 	slots := make([]uint32, 0, series)
 	for _, h := range hits {
 		for i := range h.Lanes.All() {
-			slots = append(slots, st.arena.Slot(h.Strip.Number, i))
+			slots = append(slots, sh.arena.Slot(h.Strip.Number, i))
 		}
 	}
 	slices.SortFunc(slots, func(a, b uint32) int {
-		l := &st.live
+		l := &sh.live
 		return cmp.Or(cmp.Compare(l.at(b).newest, l.at(a).newest), cmp.Compare(l.birthAt(b), l.birthAt(a)))
 	})
 	return slots

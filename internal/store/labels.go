@@ -153,7 +153,8 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 	}
 	l.trials = index.Trials{Work: l.trials.Work, Reading: sh.readingIndexes}
 	l.resume = map[tenant.ID]int{}
-	for attempt := 0; attempt-l.trials.Built() < maxAttempts; attempt++ {
+	defer sh.releaseIndexes(&l.trials)
+	for attempt := 0; attempt-l.trials.Built() < maxAttempts && !l.trials.IsCramped(); attempt++ {
 		err := l.pause()
 		for err == nil && !l.trials.Run(func() bool { return true }) {
 			err = l.pause()
@@ -171,6 +172,7 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 		}
 		return sh.wrap(err)
 	}
+	sh.releaseIndexes(&l.trials)
 	return sh.listEach(l, ms, mint, maxt, nil)
 }
 

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/kept"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
 )
@@ -29,6 +30,9 @@ type limboIndexes struct {
 const allMetrics = 1 << 32
 
 func (xs *limboIndexes) drop() {
+	for _, x := range xs.byMetric {
+		x.Clear()
+	}
 	xs.byMetric = nil
 	xs.returns = false
 }
@@ -98,6 +102,7 @@ func (sh *Shard) flushLimbo() {
 // limboIndex is an index in which each series is a strip and a base of its own. All three are numbered by its place in all.
 type limboIndex struct {
 	index.Metric
+	sh    *Shard
 	all   []*retiree // without the streams; those that came together are by compareRetirees
 	fresh []*retiree // that are to follow
 
@@ -162,6 +167,8 @@ func (x *limboIndex) Members(dst []index.Member, slots []uint32) []index.Member 
 
 func (x *limboIndex) Live(head.StripID) lane.Mask { return lane.Only(0) }
 
+func (x *limboIndex) Budget() *kept.Budget { return x.sh.kept }
+
 func (x *limboIndex) Get(ref labelpool.Ref, label string) string {
 	r := x.all[ref.Base]
 	return r.text.Get(r.labels, label)
@@ -206,7 +213,7 @@ func (sh *Shard) limboOf(ms []*labels.Matcher, ts *index.Trials) *limboIndex {
 	defer xs.build.Unlock()
 	x := xs.byMetric[metric]
 	if x == nil {
-		x = new(limboIndex)
+		x = &limboIndex{sh: sh}
 		for hash, peers := range sh.limbo {
 			if metric == allMetrics || metric == uint64(hash) {
 				x.fresh = slices.AppendSeq(slices.Grow(x.fresh, len(peers)), maps.Values(peers))
@@ -231,7 +238,7 @@ func (sh *Shard) eachRetiree(ms []*labels.Matcher, visit func(*retiree)) {
 	if x == nil {
 		return
 	}
-	hits, _ := x.Select(nil, ms, x, nil)
+	hits, _, _ := x.Select(nil, ms, x, nil)
 	for _, h := range hits {
 		if r := sh.retireeIn(x, h.Strip); r != nil {
 			visit(r)

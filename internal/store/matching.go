@@ -16,7 +16,7 @@ import (
 // Writes wait while a selector is matched under the shard's lock, and a regular expression can take any time. So an index runs
 // one there only on a few values, and leaves the others to index.Trials, which matches them with no lock held.
 //
-// What an index cannot do is left to a sieve, which builds the labels of each series that the index has selected.
+// What an index cannot do, or has no room for, is left to a sieve, which builds the labels of each series that the index has selected.
 const (
 	// quickWork is what a pattern on metric names may take under the lock, in steps of package pattern, of up to about 15 ns.
 	quickWork = 4 << 20
@@ -145,13 +145,15 @@ func (sel *Selection) prepare() error {
 		sel.addToSieve(sieved)
 		sel.trials.Reading = sel.sh.readingIndexes
 	}
+	defer sel.sh.releaseIndexes(&sel.trials)
 	for !sel.begun {
 		if !sel.trials.Run(sel.sliceOver) {
 			return ErrUnfinished
 		}
 		sel.attempts++
 		isLast := sel.attempts-sel.trials.Built() == maxAttempts
-		if isLast {
+		if (isLast || sel.trials.IsCramped()) && !sel.sievesAll {
+			sel.sievesAll = true
 			sel.addToSieve(sel.ms)
 		}
 		sel.trials.Begin(isLast)

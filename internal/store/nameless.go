@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/kept"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -40,7 +41,7 @@ const (
 // nameless has those indexes by tenant. Readers share the shard's lock, and the first after a write brings them up to date.
 type nameless struct {
 	ahead    sync.Mutex // held while indexes are built in steps; taken before Shard.mu
-	build    sync.Mutex
+	build    sync.Mutex // Writes take it too, since the budget drops keys with no other lock.
 	byTenant map[tenant.ID]*tenantIndexes
 }
 
@@ -54,6 +55,7 @@ type tenantIndexes struct {
 
 type keyIndex struct {
 	*index.Strips
+	item *kept.Item
 	idle int // sweeps since it was used
 }
 
@@ -69,6 +71,8 @@ func (n *nameless) add(metric string, slot uint32) {
 	if x.all != nil {
 		x.all.Add(slot)
 	}
+	n.build.Lock()
+	defer n.build.Unlock()
 	if len(x.keys) > 0 {
 		x.fresh = append(x.fresh, slot)
 	}
@@ -88,22 +92,50 @@ func (x *tenantIndexes) dropWide() {
 	}
 }
 
+// drop drops all indexes.
+func (n *nameless) drop() {
+	n.build.Lock()
+	defer n.build.Unlock()
+	for _, x := range n.byTenant {
+		n.dropTenantLocked(x)
+	}
+}
+
+func (n *nameless) dropTenantLocked(x *tenantIndexes) {
+	x.dropWide()
+	x.dropKeys(func(keyIndex) bool { return true })
+	delete(n.byTenant, x.id)
+}
+
+// dropKeys needs nameless.build.
+func (x *tenantIndexes) dropKeys(which func(keyIndex) bool) {
+	x.keys = slices.DeleteFunc(x.keys, func(k keyIndex) bool {
+		goes := which(k)
+		if goes {
+			k.item.Close()
+		}
+		return goes
+	})
+}
+
 // ageIndexes follows a sweep. It drops the indexes that nobody has used for a while, and those that would take longer to bring up
 // to date than to build.
 func (sh *Shard) ageIndexes() {
 	for _, m := range sh.live.metrics {
 		m.Age()
 	}
+	sh.nameless.build.Lock()
+	defer sh.nameless.build.Unlock()
 	for id, x := range sh.nameless.byTenant {
 		x.dropWide()
 		for i := range x.keys {
 			x.keys[i].idle++
 			x.keys[i].Purge(sh.indexSource())
 		}
-		x.keys = slices.DeleteFunc(x.keys, func(k keyIndex) bool { return k.idle >= namelessSweeps })
+		x.dropKeys(func(k keyIndex) bool { return k.idle >= namelessSweeps })
 		x.series = sh.countSeriesOf(id)
 		if len(x.keys) == 0 || len(x.fresh) >= x.series {
-			delete(sh.nameless.byTenant, id)
+			sh.nameless.dropTenantLocked(x)
 		}
 	}
 }
@@ -177,12 +209,13 @@ func (sh *Shard) indexFreshLocked(x *tenantIndexes, most int) {
 		return
 	}
 	slots := slices.DeleteFunc(x.fresh[:n], func(slot uint32) bool { return !sh.isSeriesOf(x.id, slot) })
-	keys := x.keys
-	x.keys = nil // A panic must leave none that lacks series.
-	for _, k := range keys {
+	hasPanicked := true
+	defer x.dropKeys(func(keyIndex) bool { return hasPanicked }) // None may be left that lacks series.
+	for _, k := range x.keys {
 		k.Add(slots, sh.indexSource())
+		k.item.Resize(k.Bytes())
 	}
-	x.keys = keys
+	hasPanicked = false
 	x.series += len(slots)
 	x.fresh = x.fresh[n:]
 	if len(x.fresh) == 0 {
@@ -235,32 +268,47 @@ func (x *tenantIndexes) find(key index.Key) int {
 // stripsByLocked returns the index of a key, which it builds if there is none. If that is much work it leaves it to ts, and returns
 // nil. The caller holds mu and nameless.build.
 func (sh *Shard) stripsByLocked(x *tenantIndexes, key index.Key, ts *index.Trials) *index.Strips {
-	var strips *index.Strips
 	if i := x.find(key); i >= 0 {
-		strips = x.keys[i].Strips
-		x.keys = slices.Delete(x.keys, i, i+1)
-	} else if sh.countSeriesOf(x.id) > stripsStep && ts.MayPostpone() {
-		ts.Postpone(func() { sh.buildStripsAhead(x.id, key) })
-		return nil
-	} else {
-		strips = index.NewStrips(key, sh.store.labelSeed)
-		slots := sh.slotsOf(x.id)
-		strips.Add(slots, sh.indexSource())
-		x.series = len(slots)
+		k := x.keys[i]
+		k.idle = 0
+		k.item.Use()
+		ts.Hold(k.item)
+		x.keys = append(slices.Delete(x.keys, i, i+1), k)
+		return k.Strips
 	}
-	x.keep(strips)
+	if sh.countSeriesOf(x.id) > stripsStep && ts.MayPostpone() {
+		ts.Postpone(func() { sh.buildStripsAhead(x.id, key, ts) })
+		return nil
+	}
+	strips := index.NewStrips(key, sh.store.labelSeed)
+	slots := sh.slotsOf(x.id)
+	strips.Add(slots, sh.indexSource())
+	x.series = len(slots)
+	sh.keepStripsLocked(x, strips, ts)
 	return strips
 }
 
-func (x *tenantIndexes) keep(strips *index.Strips) {
+// keepStripsLocked adds the index of a key, which ts then holds. It needs mu and nameless.build.
+func (sh *Shard) keepStripsLocked(x *tenantIndexes, strips *index.Strips, ts *index.Trials) {
 	if len(x.keys) == namelessKeys {
-		x.keys = slices.Delete(x.keys, 0, 1)
+		oldest := x.keys[0].Strips
+		x.dropKeys(func(k keyIndex) bool { return k.Strips == oldest })
 	}
-	x.keys = append(x.keys, keyIndex{Strips: strips})
+	item := sh.kept.Add(func() {
+		if sh.nameless.build.TryLock() {
+			defer sh.nameless.build.Unlock()
+			x.dropKeys(func(k keyIndex) bool { return k.Strips == strips && !k.item.IsHeld() })
+		}
+	})
+	item.Use()
+	ts.Hold(item)
+	item.Resize(strips.Bytes())
+	x.keys = append(x.keys, keyIndex{Strips: strips, item: item})
 }
 
 // buildStripsAhead builds the index of a key in steps, between which writes go on.
-func (sh *Shard) buildStripsAhead(id tenant.ID, key index.Key) {
+func (sh *Shard) buildStripsAhead(id tenant.ID, key index.Key, ts *index.Trials) {
+	defer sh.store.kept.Trim()
 	sh.nameless.ahead.Lock()
 	defer sh.nameless.ahead.Unlock()
 	withIndexes := func(f func(*tenantIndexes)) {
@@ -296,7 +344,7 @@ func (sh *Shard) buildStripsAhead(id tenant.ID, key index.Key) {
 			strips.Add(sh.live.bornAfter(m, births), sh.indexSource())
 		}
 		x.series = sh.countSeriesOf(id)
-		x.keep(strips)
+		sh.keepStripsLocked(x, strips, ts)
 	})
 }
 
@@ -351,6 +399,9 @@ func (sh *Shard) narrowStrips(id tenant.ID, ms []*labels.Matcher, ts *index.Tria
 	}
 	for k, m := range append(indexed, others...) {
 		if ok && (len(best) == 0 || (len(best) <= fewStrips && k >= len(indexed))) {
+			break
+		}
+		if k > 0 && k >= len(indexed) && sh.kept.Room() < 0 { // A read may go beyond the budget by one such index.
 			break
 		}
 		strips := sh.stripsByLocked(x, index.Key{Label: m.Name}, ts)

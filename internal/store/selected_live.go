@@ -71,14 +71,14 @@ func (d *departures) find(p head.Place) departure {
 func (sel *Selection) listLive(m *metric, ms []*labels.Matcher) {
 	src := sel.sh.indexSource()
 	l := &sel.live
-	var series int
-	l.hits, series = m.Select(l.hits, ms, src, &sel.trials)
+	hits, series, from := m.Select(l.hits, ms, src, &sel.trials)
+	l.hits = hits
 	if series == 0 {
 		return
 	}
-	view := m.View(src)
+	view := from.View()
 	if !sel.onlyRetired {
-		sel.classify(&m.Metric, &view, src, series, m.typed)
+		sel.classify(from, &view, src, series, m.typed)
 	}
 	l.series += series
 	l.byScrape = len(l.views) == 0

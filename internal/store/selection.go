@@ -36,10 +36,11 @@ type Selection struct {
 	inSlices   bool
 	sliceBegan time.Time
 
-	trials   index.Trials
-	attempts int // to list the series in memory
-	begun    bool
-	*lists   // nil before the first Next and after the last
+	trials    index.Trials
+	attempts  int // to list the series in memory
+	sievesAll bool
+	begun     bool
+	*lists    // nil before the first Next and after the last
 
 	listedUntil int64     // the newest time in the catalogs
 	catalogs    []catalog // those still to read, the newest last
@@ -272,12 +273,12 @@ func (sel *Selection) listLimbo() {
 	if x == nil {
 		return
 	}
-	hits, series := x.Select(sel.picked.hits[:0], sel.ms, x, &sel.trials)
+	hits, series, from := x.Select(sel.picked.hits[:0], sel.ms, x, &sel.trials)
 	if sel.trials.Pending() {
 		return
 	}
-	view := x.View(x)
-	sel.classify(&x.Metric, &view, x, series, true)
+	view := from.View()
+	sel.classify(from, &view, x, series, true)
 	sel.ready = slices.Grow(sel.ready, len(hits))
 	sel.inLimbo = slices.Grow(sel.inLimbo, len(hits))
 	var classes [lane.Count]uint32

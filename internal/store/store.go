@@ -25,7 +25,9 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/store/exemplars"
+	"harborline.example/tidemark/internal/store/kept"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/moves"
 	"harborline.example/tidemark/internal/store/objects"
@@ -56,6 +58,9 @@ type Options struct {
 	MaxOffloadBytes int64
 	// MaxMergeBytes is the memory that one merge may take for the labels of retired series. With less it reads them more often. 0 is no limit.
 	MaxMergeBytes int64
+	// MaxIndexBytes bounds indexes and tails, and 0 is no limit. They get what Budget has free, and at least a sixteenth of this.
+	MaxIndexBytes int64
+	Budget        *memory.Budget
 	// Level returns the cluster's feature level, which decides the formats that are written. By default it is level.Newest.
 	Level func() level.Level
 	// Waiting, if set, is called when a read begins to wait for the bucket, and done when it goes on.
@@ -92,6 +97,7 @@ type Store struct {
 	maxMerge                 int64
 	shards                   atomic.Int64 // len(open)
 	exemplarBudget           *exemplars.Budget
+	kept                     *kept.Budget
 	findings                 findings
 	labelSeed                maphash.Seed // of each index.Strips
 	dictionaries             labelpool.Dictionaries
@@ -119,6 +125,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64), maxMerge: opts.MaxMergeBytes,
 	}
+	s.kept = kept.New(opts.Budget, cmp.Or(opts.MaxIndexBytes, math.MaxInt64/4))
 	s.labelSeed = maphash.MakeSeed()
 	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)
 	s.exemplarBudget = exemplars.NewBudget(opts.MaxExemplarBytes, s.exemplarKeepers)
@@ -216,6 +223,7 @@ func (s *Store) openShards() []*Shard {
 func (s *Store) newShard(id cluster.ShardID) *Shard {
 	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), nextEvent: new(loggedEvent), state: s.emptyState(), published: nothingPublished()}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
+	sh.kept = s.kept
 	sh.selecting = make(chan struct{}, runtime.GOMAXPROCS(0))
 	sh.remote = s.tier.Keeper(shardForRemote{sh}, id, sh.dir)
 	sh.exemplarKeeper = exemplars.NewKeeper(&sh.exemplars, &sh.moves.State)

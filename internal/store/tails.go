@@ -5,10 +5,12 @@ import (
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/kept"
 )
 
 // A checkpoint leaves the last minutes of the metrics that are read most in memory too, as head.Tails. They take about 300 bytes a
-// series, and halve the time of a window that would begin in the file. journal/tails.md has the figures.
+// series, and halve the time of a window that would begin in the file. They get only room that indexes leave free in the node's
+// kept.Budget. journal/tails.md has the figures.
 const (
 	// tailSpan holds a window of five minutes, for a step that is over a minute old.
 	tailSpan = int64(6*time.Minute+30*time.Second) / int64(time.Millisecond)
@@ -44,10 +46,12 @@ type tailDemand struct {
 	byMetric []int64 // those milliseconds
 	lanes    []lane.Mask
 	windowed []int64
+	budget   *kept.Budget
 }
 
 // takeTailDemand is a part of a capture, and starts the count again. The series are still to be added.
 func (sh *Shard) takeTailDemand() (d tailDemand) {
+	d.budget = sh.kept
 	d.byMetric = make([]int64, len(sh.live.metrics))
 	for i, m := range sh.live.metrics {
 		d.byMetric[i] = m.windowed.Swap(0) / int64(max(len(m.Slots), 1))
@@ -75,7 +79,7 @@ func (d *tailDemand) tails(frozen *head.Frozen) *head.Tails {
 			d.lanes[strip] = 0
 		}
 	}
-	return frozen.Tails(d.lanes, tailSpan)
+	return frozen.Tails(d.lanes, tailSpan, d.budget)
 }
 
 // keepTails follows the end of a checkpoint. The caller holds mu.

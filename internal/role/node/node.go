@@ -160,6 +160,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxOffloadBytes: p.Memory / 4, MaxMappings: maxMappings(),
+		MaxIndexBytes: p.Memory / 2, Budget: p.Budget,
 		MaxMergeBytes: p.Memory / 16, Level: func() level.Level { return levelOf(agent.Map()) },
 		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache, Waiting: sched.Process().Lend,
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },

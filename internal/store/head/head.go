@@ -266,7 +266,7 @@ func (a *Arena) Freeze() *Frozen {
 	}
 	a.frozen = &Frozen{a.current, a.dead()}
 	a.current = generation{}
-	a.tails = nil
+	a.SetTails(nil)
 	return a.frozen
 }
 

@@ -1,26 +1,41 @@
 package head
 
 import (
+	"sync/atomic"
 	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/kept"
 )
 
 // Tails is a copy of the last rows that some strips had before the last checkpoint. A window that begins in those and ends in
 // the current generation then needs no file. It never changes.
 //
 // For each lane that it keeps, its rows and then the current generation's are all the lane's samples from its first row on.
-// The arena drops it at the next Freeze, and its owner must do so if samples are removed.
+// The arena drops it at the next Freeze, and its owner must do so if samples are removed. The budget may drop it at any time,
+// even between two calls of one read.
 type Tails struct {
+	set  atomic.Pointer[tailSet] // nil once dropped
+	item atomic.Pointer[kept.Item]
+}
+
+func (ts *Tails) drop() {
+	item := ts.item.Load() // It is set after the tables, so none stay uncounted.
+	ts.set.Store(nil)
+	item.Close()
+}
+
+type tailSet struct {
 	places []uint32 // by strip: 1 more than an index in tables, or 0
 	tables []Table
 	kept   []lane.Mask // parallel to tables
 }
 
-// Tails copies so many milliseconds of the strips' first tables. lanes has those to keep, by strip.
-func (f *Frozen) Tails(lanes []lane.Mask, span int64) *Tails {
+// Tails copies so many milliseconds of the strips' first tables. lanes has those to keep, by strip. It returns nil if there
+// are none, or if they have no room.
+func (f *Frozen) Tails(lanes []lane.Mask, span int64, budget *kept.Budget) *Tails {
 	firstRow := func(t *Table) int { return max(t.After(t.newest-span)-1, 0) }
-	ts := &Tails{places: make([]uint32, min(len(lanes), int(f.tables.Len())))}
+	ts := &tailSet{places: make([]uint32, min(len(lanes), int(f.tables.Len())))}
 	total := 0
 	for strip := range ts.places {
 		if t := f.tables.At(uint32(strip)); lanes[strip]&t.lanes != 0 && t.rows > 0 {
@@ -30,6 +45,12 @@ func (f *Frozen) Tails(lanes []lane.Mask, span int64) *Tails {
 		}
 	}
 	if total == 0 {
+		return nil
+	}
+	tails := new(Tails)
+	bytes := total + 4*len(ts.places) + len(ts.kept)*int(unsafe.Sizeof(Table{})+unsafe.Sizeof(lane.Mask(0)))
+	item, hasRoom := budget.AddIfFree(int64(bytes), tails.drop)
+	if !hasRoom {
 		return nil
 	}
 	memory := make([]byte, total)
@@ -45,7 +66,9 @@ func (f *Frozen) Tails(lanes []lane.Mask, span int64) *Tails {
 		memory = memory[size:]
 		t.Copy(tail, from, t.Len())
 	}
-	return ts
+	tails.set.Store(ts)
+	tails.item.Store(item)
+	return tails
 }
 
 // sizeFrom returns the bytes that a Copy of the last rows takes, rounded so that tracks can follow.
@@ -60,11 +83,24 @@ func (f *Frozen) Span(strip uint32) int64 {
 }
 
 // SetTails follows Thaw, with the tails of that generation. nil drops them.
-func (a *Arena) SetTails(ts *Tails) { a.tails = ts }
+func (a *Arena) SetTails(ts *Tails) {
+	if a.tails != nil {
+		a.tails.drop()
+	}
+	a.tails = ts
+}
+
+// tailSet returns nil if there are no tails.
+func (a *Arena) tailSet() *tailSet {
+	if a.tails == nil {
+		return nil
+	}
+	return a.tails.set.Load()
+}
 
 // Tail returns a strip's tail and the lanes that it keeps, which may be none.
 func (a *Arena) Tail(strip uint32) (*Table, lane.Mask) {
-	ts := a.tails
+	ts := a.tailSet()
 	if ts == nil || int(strip) >= len(ts.places) || ts.places[strip] == 0 {
 		return &noSamples, 0
 	}
@@ -76,7 +112,7 @@ func (a *Arena) Tail(strip uint32) (*Table, lane.Mask) {
 // older is scratch.
 func (a *Arena) Ends(e, older *Ends, w *Window, strip uint32, lanes lane.Mask) (tried lane.Mask) {
 	t, lanes := a.Current(strip, lanes)
-	if a.tails == nil || w.Tail > 0 || t.beginsBy(w.After) {
+	if a.tailSet() == nil || w.Tail > 0 || t.beginsBy(w.After) {
 		return t.Ends(e, w, lanes)
 	}
 	tail, kept := a.Tail(strip)

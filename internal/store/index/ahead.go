@@ -22,29 +22,39 @@ func (m *Metric) lags(src Source, ts *Trials, ms []*labels.Matcher, more ...Key)
 	}
 	var capacity [maxColumns]Key
 	keys := append(capacity[:0], more...)
-	for _, matcher := range ms {
-		keys = append(keys, Key{Label: matcher.Name})
+	for _, isNegated := range [...]bool{false, true} { // If not all have room, the narrowest should.
+		for _, matcher := range ms {
+			if isNegated == (matcher.Type == labels.MatchNotEqual || matcher.Type == labels.MatchNotRegexp) {
+				keys = append(keys, Key{Label: matcher.Name})
+			}
+		}
 	}
-	if m.isNearlyBuilt(src, keys) {
+	if m.holdIfNearlyBuilt(src, keys, ts) {
 		return false
 	}
 	wanted := slices.Clone(keys)
-	ts.Postpone(func() { m.buildAhead(src, wanted, ts.Reading) })
+	ts.Postpone(func() { m.buildAhead(src, wanted, ts) })
 	return true
 }
 
-func (m *Metric) isNearlyBuilt(src Source, keys []Key) bool {
+// holdIfNearlyBuilt holds what it finds, or the attempt might have to build that again under the lock.
+func (m *Metric) holdIfNearlyBuilt(src Source, keys []Key, ts *Trials) bool {
 	m.mu.Lock()
 	defer m.unlock()
 	t := m.refreshed(src)
 	if t == nil || len(m.Slots)-t.indexed > stepSeries {
 		return false
 	}
+	ts.Hold(t.item)
 	for _, key := range keys {
 		rows, patterns := len(t.rows), t.count()
-		if i := t.find(key); i >= 0 {
-			rows -= len(t.columns[i].bases.items)
-			patterns -= t.columns[i].patterns
+		if c := t.find(key); c != nil {
+			if c.refusedAt > 0 {
+				continue
+			}
+			ts.Hold(c.item)
+			rows -= len(c.bases.items)
+			patterns -= c.patterns
 		}
 		if max(rows, patterns) > stepRows {
 			return false
@@ -53,30 +63,31 @@ func (m *Metric) isNearlyBuilt(src Source, keys []Key) bool {
 	return true
 }
 
-// buildAhead builds the rows and some columns. reading runs a step under the lock that keeps writes out.
-func (m *Metric) buildAhead(src Source, keys []Key, reading func(func())) {
+// buildAhead builds the rows and some columns.
+func (m *Metric) buildAhead(src Source, keys []Key, ts *Trials) {
 	m.building.Lock()
 	defer m.building.Unlock()
 	step := func(f func()) {
-		reading(func() {
+		ts.Reading(func() {
+			defer src.Budget().Trim()
 			m.mu.Lock()
 			defer m.unlock()
 			f()
 		})
 	}
-	m.buildTable(src, step)
+	m.buildTable(src, ts, step)
 	for _, key := range keys {
 		for more := true; more; {
-			step(func() { more = m.extendColumn(src, key) })
+			step(func() { more = m.extendColumn(src, key, ts) })
 		}
 	}
 	for more := true; more; {
-		step(func() { more = m.extendRows(src) })
+		step(func() { more = m.extendRows(src, ts) })
 	}
 }
 
 // buildTable makes a table if there is none. It sorts the series and forms their rows with no lock, since nobody else has those yet.
-func (m *Metric) buildTable(src Source, step func(func())) {
+func (m *Metric) buildTable(src Source, ts *Trials, step func(func())) {
 	var (
 		members []Member
 		resets  uint64
@@ -85,6 +96,8 @@ func (m *Metric) buildTable(src Source, step func(func())) {
 	step(func() {
 		if m.refreshed(src) == nil {
 			size = len(m.Slots)
+		} else {
+			ts.Hold(m.table.item)
 		}
 		resets = m.resets
 		m.gathered = 0
@@ -111,26 +124,30 @@ func (m *Metric) buildTable(src Source, step func(func())) {
 		if isNeeded && m.table == nil && m.resets == resets {
 			t.indexed = m.gathered
 			t.outdated = true
-			m.table = t
+			m.install(t, src)
+			t.weigh(ts)
 		}
 		m.gathered = 0
 	})
 }
 
 // extendRows takes one step, and reports whether another is due. It needs mu.
-func (m *Metric) extendRows(src Source) (more bool) {
+func (m *Metric) extendRows(src Source, ts *Trials) (more bool) {
 	t := m.refreshed(src)
 	if t == nil {
 		return false
 	}
-	t.absorb(m.Slots[:min(len(m.Slots), t.indexed+stepSeries/4)], src)
+	t.absorb(m.Slots[:min(len(m.Slots), t.indexed+stepSeries/4)], src, ts)
 	return t.indexed < len(m.Slots)
 }
 
 // extendColumn is extendRows for the rows and then for one column.
-func (m *Metric) extendColumn(src Source, key Key) (more bool) {
-	if m.extendRows(src) {
+func (m *Metric) extendColumn(src Source, key Key, ts *Trials) (more bool) {
+	if m.extendRows(src, ts) {
 		return true
 	}
-	return m.table != nil && !m.table.columnFor(key).extend(m.table, src, stepRows)
+	if m.table != nil {
+		_, more = m.growColumn(m.table, key, src, ts)
+	}
+	return more
 }

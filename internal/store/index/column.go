@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/kept"
 	"harborline.example/tidemark/internal/store/labelpool"
 )
 
@@ -32,12 +33,15 @@ func NamesIn(text string) iter.Seq[string] { return strings.SplitSeq(text, "\xff
 func borrow(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p)) }
 
 // column indexes one label. A series without the label has the value "". Most values belong to a row or two, so each must
-// be small, and give the collector no pointer to follow.
+// be small.
 type column struct {
 	dictionary
 	key   Key
 	idle  int // sweeps since a query last used it
 	order sortedCodes
+
+	item      *kept.Item
+	refusedAt int64 // if it is positive the column is empty, since there was no room for so many bytes
 
 	bases postings // parallel to the table's rows
 	// Unless replaced is empty, it has the lanes of each pattern whose variants give the label a value, and lanes is parallel
@@ -77,15 +81,16 @@ func (p *postings) chain(code int32) chain {
 
 func newColumn(key Key) *column {
 	key.Label = strings.Clone(key.Label)
-	return &column{key: key, dictionary: dictionary{seed: maphash.MakeSeed(), codes: make([]int32, 2)}}
+	return &column{key: key, dictionary: dictionary{seed: maphash.MakeSeed(), codes: make([]int32, 2), copies: key.Names}}
 }
 
-// extend adds up to so many of the rows and patterns that c lacks, and reports whether it has all. It writes nothing if it had.
-func (c *column) extend(t *table, src Source, most int) (isWhole bool) {
+func (c *column) isWhole(t *table) bool {
+	return len(c.bases.items) == len(t.rows) && c.patterns == t.count()
+}
+
+// extend adds up to so many of the rows and patterns that c lacks.
+func (c *column) extend(t *table, src Source, most int) {
 	had := len(c.bases.items)
-	if had == len(t.rows) && c.patterns == t.count() {
-		return true
-	}
 	c.bases.items = grow(c.bases.items, len(t.rows)-had)
 	var scratch []byte
 	for _, r := range t.rows[had:][:min(most, len(t.rows)-had)] {
@@ -96,13 +101,10 @@ func (c *column) extend(t *table, src Source, most int) (isWhole bool) {
 		c.addPatterns(t, src, end)
 	}
 	c.patterns = end
-	isWhole = len(c.bases.items) == len(t.rows) && end == t.count()
-	if isWhole && !c.wasWhole { // Most columns hardly grow again.
+	if c.isWhole(t) && !c.wasWhole { // Most columns hardly grow again.
 		c.wasWhole = true
-		c.bytes = slices.Clone(c.bytes)
-		c.ends = slices.Clone(c.ends)
+		c.values = slices.Clone(c.values)
 	}
-	return isWhole
 }
 
 // inherited is the code of a variant that leaves the value of its base.
@@ -221,23 +223,22 @@ func (c *column) reach(t *table, code int32, limit int) int {
 
 // texts is a list that is only appended to, so a copy can be read with no lock.
 type texts struct {
-	bytes []byte // end to end
-	ends  []int  // by code
+	values []string // by code
+	length int      // of them all
 }
 
-func (t *texts) len() int { return len(t.ends) }
+func (t *texts) len() int { return len(t.values) }
 
-func (t *texts) start(code int32) int {
-	if code == 0 {
-		return 0
+func (t *texts) text(code int32) string { return t.values[code] }
+
+func (t *texts) bytesOf(codes codeSet) (n int) {
+	if int(codes.to-codes.from) == t.len() {
+		n = t.length
+	} else {
+		for _, text := range t.values[codes.from:codes.to] {
+			n += len(text)
+		}
 	}
-	return t.ends[code-1]
-}
-
-func (t *texts) text(code int32) string { return borrow(t.bytes[t.start(code):t.ends[code]]) }
-
-func (t *texts) bytesOf(codes codeSet) int {
-	n := t.start(codes.to) - t.start(codes.from)
 	for _, code := range codes.more {
 		n += len(t.text(code))
 	}
@@ -247,8 +248,9 @@ func (t *texts) bytesOf(codes codeSet) int {
 // dictionary numbers texts in the order that they come.
 type dictionary struct {
 	texts
-	seed  maphash.Seed
-	codes []int32 // open addressing by text; holds code+1; at most three quarters full
+	seed   maphash.Seed
+	codes  []int32 // open addressing by text; holds code+1; at most three quarters full
+	copies bool    // it is given texts that do not last
 }
 
 // probe returns the place in codes that holds a text, or else would.
@@ -267,8 +269,11 @@ func (d *dictionary) intern(text string) (code int32) {
 	}
 	code = int32(d.len())
 	*p = code + 1
-	d.bytes = append(d.bytes, text...)
-	d.ends = append(d.ends, len(d.bytes))
+	if d.copies {
+		text = strings.Clone(text)
+	}
+	d.values = append(grow(d.values, 1), text)
+	d.length += len(text)
 	if 4*d.len() > 3*len(d.codes) {
 		d.rehash()
 	}

@@ -5,11 +5,11 @@
 // have one of a few patterns. So a matcher on pod is tried on bases, one on le on patterns, and neither on each series.
 //
 // The first query makes the rows. A label gets a column when a query first names it: the label's interned values, with
-// postings. So writes never touch an index, and a label that nobody filters on costs nothing.
+// postings. So writes never touch an index, and a label that nobody filters on costs nothing. All of it gives way when
+// memory is short: see budget.go.
 package index
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -17,22 +17,25 @@ import (
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/kept"
 	"harborline.example/tidemark/internal/store/labelpool"
 )
 
 const (
 	// scanLimit is the most series for which testing each one's labels beats looking values up.
 	scanLimit = 16
-	// maxColumns stops queries for made-up label names from using memory without bound.
+	// maxColumns keeps the search for a column short, whatever label names queries make up.
 	maxColumns = 24
 )
 
-// Source has the places and labels of series. A text that it gives need last only for the call that asked.
+// Source has the places and labels of series. A text that it gives never changes, so columns keep those and make no copies.
 type Source interface {
 	// Members appends the series in some slots.
 	Members(dst []Member, slots []uint32) []Member
 	// Live returns the lanes of a strip that have not been removed.
 	Live(head.StripID) lane.Mask
+	// Budget returns the one that indexes count against, or nil.
+	Budget() *kept.Budget
 
 	// These are as in labelpool.Text.
 	Get(r labelpool.Ref, label string) string
@@ -55,8 +58,8 @@ type Metric struct {
 	// Fleeting says that it lasts for one read, which would gain nothing by indexing it ahead.
 	Fleeting bool
 
-	mu    sync.Mutex
-	table *table // nil until a query needs it
+	mu    sync.Mutex // guards table and its list of columns, which the budget drops with no other lock
+	table *table     // nil until a query needs it
 
 	building sync.Mutex // held by buildAhead; taken before the lock that keeps writes out
 	gathered int        // so many of Slots are in the table that buildAhead is making
@@ -92,6 +95,8 @@ func (g Gone) Has(slot uint32) bool {
 
 // Remove drops the series in some slots. It takes about a nanosecond for each that stays.
 func (m *Metric) Remove(gone Gone) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	slots, indexed, gathered := m.Slots, 0, m.gathered
 	if m.table != nil {
 		indexed = m.table.indexed
@@ -118,18 +123,25 @@ func (m *Metric) Remove(gone Gone) {
 	if 4*len(m.Slots) < 3*cap(m.Slots) {
 		m.Slots = slices.Clone(m.Slots)
 	}
+	if len(m.Slots) == 0 {
+		m.dropTable()
+	}
 }
 
 // Age counts a sweep, and drops what no query has used for half an hour of those.
 func (m *Metric) Age() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if m.table != nil && !m.table.age() {
-		m.table = nil
+		m.dropTable()
 	}
 }
 
 // Reset forgets all that a Source has said.
 func (m *Metric) Reset() {
-	m.table = nil
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dropTable()
 	m.resets++
 }
 
@@ -144,10 +156,7 @@ func (m *Metric) Clear() {
 func (m *Metric) unlock() {
 	defer m.mu.Unlock()
 	if r := recover(); r != nil {
-		if m.table != nil {
-			m.table.columns = nil // Other readers may still have the table.
-		}
-		m.table = nil
+		m.dropTable()
 		panic(r)
 	}
 }
@@ -155,20 +164,22 @@ func (m *Metric) unlock() {
 // refreshed returns the table without the lanes that have been removed, or nil if a new one is due. It needs mu.
 func (m *Metric) refreshed(src Source) *table {
 	if m.table != nil && !m.table.refresh(src) {
-		m.table = nil
+		m.dropTable()
 	}
 	return m.table
 }
 
 // rows returns the up-to-date table.
-func (m *Metric) rows(src Source) *table {
+func (m *Metric) rows(src Source, ts *Trials) *table {
+	defer src.Budget().Trim()
 	m.mu.Lock()
 	defer m.unlock()
 	if m.refreshed(src) == nil {
-		m.table = newTable()
+		m.install(newTable(), src)
 	}
-	m.table.absorb(m.Slots, src)
+	m.table.absorb(m.Slots, src, ts)
 	m.table.idle = 0
+	m.table.item.Use()
 	return m.table
 }
 
@@ -179,31 +190,18 @@ func (m *Metric) arrange(t *table) {
 	t.arrange()
 }
 
-// column returns an up-to-date column of a table that rows has returned.
-func (m *Metric) column(t *table, key Key, src Source) *column {
-	m.mu.Lock()
-	defer m.unlock()
-	c := t.columnFor(key)
-	c.extend(t, src, math.MaxInt32)
-	return c
-}
-
-func (t *table) find(key Key) int {
-	return slices.IndexFunc(t.columns, func(c *column) bool { return c.key == key })
-}
-
-// columnFor finds a column or adds an empty one. It needs Metric.mu.
-func (t *table) columnFor(key Key) *column {
-	i := t.find(key)
-	if i < 0 {
-		if len(t.columns) == maxColumns {
-			t.columns = nil
-		}
-		i = len(t.columns)
-		t.columns = append(t.columns, newColumn(key))
+// column returns an up-to-date column of a table that rows has returned, or nil if there is no room for it.
+func (m *Metric) column(t *table, key Key, src Source, ts *Trials) (c *column) {
+	step := func() (more bool) {
+		defer src.Budget().Trim()
+		m.mu.Lock()
+		defer m.unlock()
+		c, more = m.growColumn(t, key, src, ts)
+		return more
 	}
-	t.columns[i].idle = 0
-	return t.columns[i]
+	for step() {
+	}
+	return c
 }
 
 // Matches reports whether every matcher accepts lset.
@@ -224,20 +222,4 @@ func MatchesRef(src Source, r labelpool.Ref, ms []*labels.Matcher) bool {
 		}
 	}
 	return true
-}
-
-// Names returns the names of the series' labels, in no order. It may add those of series that have been removed. It returns none if it leaves work pending in ts.
-func (m *Metric) Names(src Source, ts *Trials) (names []string) {
-	if m.lags(src, ts, nil, Key{Names: true}) {
-		return nil
-	}
-	shapes := m.column(m.rows(src), Key{Names: true}, src)
-	seen := map[string]bool{"": true}
-	for name := range NamesIn(borrow(shapes.bytes)) {
-		if !seen[name] {
-			seen[name] = true
-			names = append(names, name)
-		}
-	}
-	return names
 }

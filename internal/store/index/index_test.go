@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/kept"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -25,7 +26,10 @@ type model struct {
 	lsets   []labels.Labels // likewise
 	strips  [][]uint32      // the slots of each, by its serial
 	live    []lane.Mask
+	budget  *kept.Budget
 }
+
+func (s *model) Budget() *kept.Budget { return s.budget }
 
 func (s *model) Members(dst []Member, slots []uint32) []Member {
 	for _, slot := range slots {
@@ -133,15 +137,16 @@ func checkSelect(t *testing.T, m *Metric, s *model, ms []*labels.Matcher, by []s
 	var (
 		hits   []Hit
 		series int
+		from   Table
 	)
-	attempt(func(ts *Trials) { hits, series = m.Select(nil, ms, s, ts) })
+	attempt(func(ts *Trials) { hits, series, from = m.Select(nil, ms, s, ts) })
 	require.Len(t, want, series, where)
 	inOrder := slices.IsSortedFunc(hits, func(a, b Hit) int {
 		return cmp.Or(cmp.Compare(a.Scrape, b.Scrape), cmp.Compare(a.Strip.Serial, b.Strip.Serial))
 	})
 	require.True(t, inOrder, where)
-	view := m.View(s)
-	taken := m.Classify(&view, by, s, nil, first, math.MaxInt32)
+	view := from.View()
+	taken := from.Classify(&view, by, s, nil, first, math.MaxInt32)
 	require.Equal(t, len(m.Slots) > scanLimit, taken > 0, where)
 	var got []uint32
 	valuesOf, classOf := map[uint32]string{}, map[string]uint32{}

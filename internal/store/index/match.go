@@ -33,26 +33,39 @@ func (t *table) hit(i int32, lanes lane.Mask) Hit {
 //
 // Terms are resolved from the cheapest on, and each only if it has fewer values to look at than the narrowest so far has rows.
 // So in {namespace="a", pod=~".*web.*"} the expression meets the pods of one namespace.
-func (m *Metric) Select(dst []Hit, ms []*labels.Matcher, src Source, ts *Trials) (_ []Hit, series int) {
+func (m *Metric) Select(dst []Hit, ms []*labels.Matcher, src Source, ts *Trials) (_ []Hit, series int, from Table) {
 	if m.lags(src, ts, ms) {
-		return dst, 0
+		return dst, 0, Table{}
 	}
-	t := m.rows(src)
+	t := m.rows(src, ts)
+	had := len(dst)
+	dst = m.selectIn(t, dst, ms, src, ts)
+	return dst, seriesIn(dst[had:]), Table{m, t}
+}
+
+func (m *Metric) selectIn(t *table, dst []Hit, ms []*labels.Matcher, src Source, ts *Trials) []Hit {
 	had := len(dst)
 	if len(m.Slots) <= scanLimit && t.affordsScan(ms, src, ts) {
 		m.arrange(t)
 		ts.count(len(t.rows))
-		dst = t.scan(dst, ms, src)
-		return dst, seriesIn(dst[had:])
+		return t.scan(dst, ms, src)
 	}
-	terms := make([]term, len(ms))
-	for k, matcher := range ms {
-		terms[k] = term{column: m.column(t, Key{Label: matcher.Name}, src), table: t, matcher: matcher, outline: pattern.OutlineOf(matcher)}
+	terms := make([]term, 0, len(ms))
+	var unindexed []*labels.Matcher
+	for _, matcher := range ms {
+		switch c := m.column(t, Key{Label: matcher.Name}, src, ts); {
+		case c != nil:
+			terms = append(terms, term{column: c, table: t, matcher: matcher, outline: pattern.OutlineOf(matcher)})
+		case ts != nil:
+			ts.cramp()
+		default:
+			unindexed = append(unindexed, matcher)
+		}
 	}
 	lead := narrowest(terms, ts)
 	switch {
 	case ts.Pending():
-		return dst, 0
+		return dst
 	case lead != nil && lead.reach <= t.fewRows():
 		ts.count(lead.reach)
 		dst = t.selectFew(dst, lead, terms)
@@ -71,9 +84,12 @@ func (m *Metric) Select(dst []Hit, ms []*labels.Matcher, src Source, ts *Trials)
 		}
 	}
 	if ts.Pending() {
-		return dst[:had], 0
+		return dst[:had]
 	}
-	return dst[:had+len(hits)], seriesIn(hits)
+	if len(unindexed) > 0 {
+		hits = t.siftByLabels(hits, unindexed, src)
+	}
+	return dst[:had+len(hits)]
 }
 
 func seriesIn(hits []Hit) (series int) {
@@ -143,19 +159,27 @@ func (t *table) affordsScan(ms []*labels.Matcher, src Source, ts *Trials) bool {
 
 // scan tries the matchers on each series.
 func (t *table) scan(dst []Hit, ms []*labels.Matcher, src Source) []Hit {
+	had := len(dst)
 	for _, i := range t.order {
-		r := &t.rows[i]
-		lanes := r.lanes
-		for at := range r.lanes.All() {
-			if !MatchesRef(src, t.ref(r.base, r.pattern, at), ms) {
-				lanes &^= lane.Only(at)
+		dst = append(dst, t.hit(i, t.rows[i].lanes))
+	}
+	return dst[:had+len(t.siftByLabels(dst[had:], ms, src))]
+}
+
+// siftByLabels drops the lanes that some matchers refuse, and the hits that then have none. It needs no column.
+func (t *table) siftByLabels(hits []Hit, ms []*labels.Matcher, src Source) []Hit {
+	left := hits[:0]
+	for _, h := range hits {
+		for at := range h.Lanes.All() {
+			if !MatchesRef(src, t.ref(h.Base, h.pattern, at), ms) {
+				h.Lanes &^= lane.Only(at)
 			}
 		}
-		if lanes != 0 {
-			dst = append(dst, t.hit(i, lanes))
+		if h.Lanes != 0 {
+			left = append(left, h)
 		}
 	}
-	return dst
+	return left
 }
 
 // selectFew tries the resolved terms on the rows that one of them names.
@@ -212,16 +236,30 @@ func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, ts *Trials,
 	if m.lags(src, ts, ms) || (len(ms) == 0 && m.lags(src, ts, nil, key)) {
 		return
 	}
-	t := m.rows(src)
+	t := m.rows(src, ts)
 	if len(ms) == 0 && len(m.Slots) > scanLimit {
-		c := m.column(t, key, src)
-		for code := range int32(c.len()) {
-			c.holders(t, code, func(i int32, lanes lane.Mask) bool { return !offer(c.text(code), t.rows[i].strip, lanes) })
+		if c := m.column(t, key, src, ts); c != nil {
+			for code := range int32(c.len()) {
+				c.holders(t, code, func(i int32, lanes lane.Mask) bool { return !offer(c.text(code), t.rows[i].strip, lanes) })
+			}
+			return
 		}
+	}
+	hits := m.selectIn(t, nil, ms, src, ts)
+	var c *column
+	if seriesIn(hits) > scanLimit {
+		if m.lags(src, ts, nil, key) {
+			return
+		}
+		c = m.column(t, key, src, ts)
+		if c == nil && ts != nil {
+			ts.cramp()
+		}
+	}
+	if ts != nil && ts.cramped {
 		return
 	}
-	hits, series := m.Select(nil, ms, src, ts)
-	if series <= scanLimit {
+	if c == nil {
 		var scratch []byte
 		for _, h := range hits {
 			for at := range h.Lanes.All() {
@@ -230,10 +268,6 @@ func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, ts *Trials,
 		}
 		return
 	}
-	if m.lags(src, ts, nil, key) {
-		return
-	}
-	c := m.column(t, key, src)
 	settled := make([]bool, c.len())
 	try := func(h *Hit, lanes lane.Mask) {
 		if code := c.code(t, h.row, lanes.First()); !settled[code] {

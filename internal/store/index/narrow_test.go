@@ -56,8 +56,8 @@ func TestSelectingOneServiceOfAMeshLooksOnlyAtItsRows(t *testing.T) {
 func BenchmarkSelectingOneServiceOfAMesh(b *testing.B) {
 	const services = 170_000 // four million series
 	m, src := newMesh(services)
-	hits, _ := m.Select(nil, outOfService(0), src, nil)
+	hits, _, _ := m.Select(nil, outOfService(0), src, nil)
 	for i := 0; b.Loop(); i++ {
-		hits, _ = m.Select(hits[:0], outOfService(i%services), src, nil)
+		hits, _, _ = m.Select(hits[:0], outOfService(i%services), src, nil)
 	}
 }

@@ -36,6 +36,11 @@ func NewStrips(key Key, seed maphash.Seed) *Strips {
 	return &Strips{Key: key, seed: seed, starts: []uint32{0}}
 }
 
+// Bytes returns its memory.
+func (x *Strips) Bytes() int64 {
+	return itemBytes + int64(len(x.Key.Label)) + bytesOf(x.hashes) + bytesOf(x.starts) + bytesOf(x.strips) + bytesOf(x.recent)
+}
+
 func (x *Strips) hash(text string) uint64 { return maphash.String(x.seed, text) }
 
 // Add adds the series in some slots. It leaves out those that lack the label.

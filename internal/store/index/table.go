@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/kept"
 	"harborline.example/tidemark/internal/store/labelpool"
 )
 
@@ -69,6 +70,9 @@ type table struct {
 	byHash  map[uint64]uint32 // patterns
 	columns []*column
 
+	budget *kept.Budget // nil if it is not counted
+	item   *kept.Item
+
 	indexed    int    // so many of the metric's slots are in rows
 	lastSerial uint32 // no strip in rows has a higher one
 	outdated   bool   // rows may have lanes that have been removed
@@ -82,7 +86,7 @@ func newTable() *table {
 // age follows a sweep, and reports whether the table is worth keeping.
 func (t *table) age() bool {
 	const maxIdle = 6
-	t.columns = slices.DeleteFunc(t.columns, func(c *column) bool {
+	t.dropColumns(func(c *column) bool {
 		c.idle++
 		return c.idle >= maxIdle
 	})
@@ -115,13 +119,14 @@ func compareMembers(a, b Member) int {
 }
 
 // absorb adds the slots that t lacks. It writes nothing if there are none.
-func (t *table) absorb(slots []uint32, src Source) {
+func (t *table) absorb(slots []uint32, src Source, ts *Trials) {
 	if t.indexed == len(slots) {
 		return
 	}
 	members := src.Members(make([]Member, 0, len(slots)-t.indexed), slots[t.indexed:])
 	t.indexed = len(slots)
 	t.add(members)
+	t.weigh(ts)
 }
 
 // add takes at least one series, and reorders them.

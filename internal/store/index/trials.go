@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/pattern"
+	"harborline.example/tidemark/internal/store/kept"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // which has only to match the values that have come meanwhile.
 //
 // An expression that is pattern.Cost.Slow is never run. It passes each value that begins as its matches do, and the reader must
-// try it on the result. With a nil *Trials, every expression is run at once.
+// try it on the result. With a nil *Trials, every expression is run at once, and the result is exact.
 type Trials struct {
 	// Work counts the values and rows that have been looked at.
 	Work int
@@ -31,6 +32,10 @@ type Trials struct {
 
 	builds []func()
 	built  int // attempts that were given up for those
+
+	held    []*kept.Item
+	cramped bool
+	isVoid  bool // the attempt has found that it is cramped
 
 	budget   int64
 	lenient  bool
@@ -91,9 +96,9 @@ func (ts *Trials) Begin(lenient bool) {
 	ts.lenient = lenient
 }
 
-// Pending reports whether Run has work.
+// Pending reports whether the attempt is void, and Run is due.
 func (ts *Trials) Pending() bool {
-	return ts != nil && len(ts.pending)+len(ts.unsorted)+len(ts.builds) > 0
+	return ts != nil && (ts.isVoid || len(ts.pending)+len(ts.unsorted)+len(ts.builds) > 0)
 }
 
 // maxBuilt bounds the attempts of a reader whose indexes are dropped as fast as it builds them.
@@ -112,6 +117,7 @@ func (ts *Trials) Built() int { return ts.built }
 
 // Run does the pending work, and needs no lock. It returns false if stop has interrupted it, and can then be called again.
 func (ts *Trials) Run(stop func() bool) (finished bool) {
+	ts.isVoid = false
 	if len(ts.builds) > 0 {
 		ts.built++
 	}

@@ -19,23 +19,55 @@ type digit struct {
 	replaced     []lane.Mask
 }
 
-// View must be called with no change to m since Select.
-func (m *Metric) View(src Source) View { return View{patterns: m.rows(src).patterns} }
+// Table is the rows that Select has read. The metric may have dropped them since. It is for use before the metric changes.
+type Table struct {
+	metric *Metric
+	table  *table
+}
+
+// View returns one with no classes.
+func (from Table) View() View { return View{patterns: from.table.patterns} }
+
+// Names returns the names of the series' labels, in no order. It may add those of series that have been removed. It returns false if
+// there is no room to find them, or if it leaves work pending in ts.
+func (from Table) Names(src Source, ts *Trials) (names []string, ok bool) {
+	shapes := from.column(Key{Names: true}, src, ts)
+	if shapes == nil {
+		return nil, false
+	}
+	seen := map[string]bool{"": true}
+	for _, shape := range shapes.values {
+		for name := range NamesIn(shape) {
+			if !seen[name] {
+				seen[name] = true
+				names = append(names, name)
+			}
+		}
+	}
+	return names, true
+}
+
+// column returns nil if there is no room for it, or if it leaves work pending in ts.
+func (from Table) column(key Key, src Source, ts *Trials) *column {
+	if from.metric.lags(src, ts, nil, key) {
+		return nil
+	}
+	return from.metric.column(from.table, key, src, ts)
+}
 
 // Classify makes a view number the series by their values of some labels, from first on. It returns how many numbers it has
-// taken. That is 0 if the series are few, or if the numbers would reach limit, or if it leaves work pending in ts.
-func (m *Metric) Classify(v *View, names []string, src Source, ts *Trials, first, limit uint32) uint32 {
-	if len(m.Slots) <= scanLimit || len(names) > maxColumns/3 || first >= limit {
+// taken. That is 0 if the series are few, if the numbers would reach limit, if a column has no room, or if it leaves work pending in ts.
+func (from Table) Classify(v *View, names []string, src Source, ts *Trials, first, limit uint32) uint32 {
+	if len(from.metric.Slots) <= scanLimit || len(names) > maxColumns/3 || first >= limit {
 		return 0
 	}
-	t := m.rows(src)
 	digits := make([]digit, 0, len(names))
 	n := uint64(1)
 	for _, name := range names {
-		if m.lags(src, ts, nil, Key{Label: name}) {
+		c := from.column(Key{Label: name}, src, ts)
+		if c == nil {
 			return 0
 		}
-		c := m.column(t, Key{Label: name}, src)
 		if c.len() > 1 {
 			digits = append(digits, digit{uint32(n), c.bases.items, c.lanes.items, c.replaced})
 		}
