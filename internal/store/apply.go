@@ -120,6 +120,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	x.stored.evidence = sh.readEvidence(b.Evidence)
 	if len(b.EncodedDefines()) > 0 {
 		sh.define(x, res)
+		defer sh.measureSeries()
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
 	if len(b.Runs) == 0 {
@@ -172,7 +173,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if h == nil {
 		sh.unflushed += int64(sh.arena.Append(&s.buffer, t, v))
 	} else {
-		sh.unflushed += int64(sh.extra(ref.Slot()).Histograms.Append(t, h))
+		sh.appendHistogram(s, ref.Slot(), t, h)
 	}
 	return 0
 }

@@ -210,17 +210,46 @@ func (sh *Shard) IsLive(lset labels.Labels) bool {
 	return ok
 }
 
-// NeedsRoom reports whether the series limit may refuse a series or a stream. It refuses none that is live, nor a live
-// series' pairs.SureStreams.
-func (sh *Shard) NeedsRoom(lset labels.Labels) bool {
+// Need is what a define adds to a shard.
+type Need uint8
+
+const (
+	// NeedsNothing is of a live series or stream.
+	NeedsNothing Need = iota
+	// NeedsSeries is of what counts against the series limit: a new series, or a live one's stream beyond pairs.SureStreams.
+	NeedsSeries
+	// NeedsStream is of one of the pairs.FreeStreams of a live series. It takes memory for as long as the series does.
+	NeedsStream
+	// NeedsSpareStream is of the streams between those. Mostly a replica has a new name, and its old stream will retire.
+	NeedsSpareStream
+)
+
+// NeedOf returns what defining a series or a stream would add.
+func (sh *Shard) NeedOf(lset labels.Labels) Need {
 	series, name := pairs.SplitStream(lset)
 	key := segment.KeyOf(series)
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	slot, live := sh.live.find(key)
-	if !live || name == "" || !sh.live.at(slot).is(replicated) {
-		return !live
+	switch {
+	case !live:
+		return NeedsSeries
+	case name == "":
+		return NeedsNothing
+	case !sh.live.at(slot).is(replicated):
+		return NeedsStream
 	}
-	_, live = sh.live.find(pairs.StreamKey(key, pairs.ReplicaOf(name)))
-	return !live && sh.replicas.Of(slot).LiveStreams() >= pairs.SureStreams
+	if _, live := sh.live.find(pairs.StreamKey(key, pairs.ReplicaOf(name))); live {
+		return NeedsNothing
+	}
+	switch streams := sh.replicas.Of(slot).LiveStreams(); {
+	case streams < pairs.FreeStreams:
+		return NeedsStream
+	case streams < pairs.SureStreams:
+		return NeedsSpareStream
+	}
+	return NeedsSeries
 }
+
+// NeedsRoom reports whether the series limit may refuse a series or a stream.
+func (sh *Shard) NeedsRoom(lset labels.Labels) bool { return sh.NeedOf(lset) == NeedsSeries }

@@ -28,6 +28,7 @@ type capture struct {
 	limbo     limboLog
 	retirees  []*retiree
 	unflushed int64
+	overhead  int64
 	hasPairs  bool
 	demand    tailDemand
 	earlier   earlierLabels
@@ -157,6 +158,8 @@ func (sh *Shard) freeze(room *liveSet) (*capture, error) {
 		return nil, sh.err
 	}
 	c := &capture{frozen: sh.arena.Freeze(), extras: sh.extras, limbo: sh.limboLog, unflushed: sh.unflushed, hasPairs: sh.replicas.HasNames()}
+	c.overhead = sh.counts.overhead
+	sh.counts.frozenRetirees += len(c.limbo.came) - len(c.limbo.left)
 	sh.limboLog = limboLog{}
 	sh.generation++
 	for _, key := range sh.sourceKeys {
@@ -192,6 +195,7 @@ func (sh *Shard) release(c *capture, f *shardfile.File) {
 	sh.files = append(slices.Clip(sh.files), f)
 	sh.frozen = nil
 	sh.unflushed -= c.unflushed
+	sh.counts.overhead -= c.overhead
 	sh.arena.Thaw()
 	sh.keepTails(tails)
 	for key := range c.extras {
@@ -199,6 +203,7 @@ func (sh *Shard) release(c *capture, f *shardfile.File) {
 			sh.reviewExtra(slot)
 		}
 	}
+	sh.counts.frozenRetirees = 0
 	sh.flushLimbo()
 }
 

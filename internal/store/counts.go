@@ -64,6 +64,10 @@ type counts struct {
 	late    []Late   // likewise
 
 	resident, bytes, textBytes atomic.Int64 // see SeriesMemory, which reads them without mu
+
+	// These make up Flushable.
+	overhead       int64 // the memory of Shard.extras and Shard.frozen, beyond what Shard.unflushed has
+	frozenRetirees int   // the series in limbo that a checkpoint has captured
 }
 
 // MetricCount is what one metric has on a shard. A series whose newest sample a restore or an import has brought is in
@@ -112,6 +116,7 @@ func (sh *Shard) metricCountsLocked(scope tenant.Scope) iter.Seq2[*metric, Metri
 func (sh *Shard) SetCounter(counter Counter) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
+	sh.measureSeries() // A shard that replays its log has had no recount.
 	sh.counts.setCounter(counter)
 }
 

@@ -19,6 +19,8 @@ type headline struct {
 	hasSuspects bool
 	moves       widen.State
 	series      int64 // as in Usage
+	histograms  int64 // as in liveSet
+	flushable   Flushable
 }
 
 // shardLock is a shard's lock, which publishes the headline as a writer lets go. So the headline has every entry whose Apply has
@@ -41,7 +43,8 @@ func (l *shardLock) publish() {
 	l.latest.Store(&headline{
 		position: sh.history.Last, floor: sh.floor, listing: sh.listing,
 		removals: sh.mover.Removals(), hasSuspects: !sh.suspects.IsEmpty(), moves: sh.moves.State,
-		series: int64(int(sh.live.series.Len()) - sh.live.streams),
+		series: int64(int(sh.live.series.Len()) - sh.live.streams), histograms: int64(sh.live.histograms),
+		flushable: Flushable{Samples: sh.unflushed + sh.counts.overhead, Retired: sh.retiredBytes()},
 	})
 }
 

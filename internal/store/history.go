@@ -150,12 +150,13 @@ func (sh *Shard) insertRun(s *series, slot uint32, run []batch.Float) {
 	s.setIdle(0)
 	e := sh.extra(slot)
 	sh.storeLate(e, run[0].T, run[0].V, nil)
+	before := extraBytes(e)
 	times, values := e.Extend(len(run)-1, run[len(run)-1].T)
 	for i, f := range run[1:] {
 		times[i] = f.T
 		values[i] = f.V
 	}
-	sh.unflushed += lateSampleBytes * int64(len(run)-1)
+	sh.scattered += sh.countExtra(e, before, lateSampleBytes*int64(len(run)-1))
 	in := segment.Range{MinT: run[0].T, MaxT: run[len(run)-1].T}
 	if s.is(aStream) {
 		c := sh.replicas.Of(slot)

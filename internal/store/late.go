@@ -18,8 +18,6 @@ import (
 const (
 	// lateSampleBytes is the memory that an out-of-order float takes.
 	lateSampleBytes = 16
-	// lateKeyBytes is about what a key takes besides, once it has any.
-	lateKeyBytes = 512
 
 	// A window first holds one instant. Each time that it misses, it reaches four times as far in the direction
 	// of the miss, between these bounds. If the direction changes, it starts again.
@@ -188,10 +186,9 @@ func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra,
 }
 
 func (sh *Shard) storeLate(e *head.Extra, t int64, v float64, h *histogram.FloatHistogram) {
-	if !e.HasLate() {
-		sh.scattered += lateKeyBytes
-	}
-	sh.unflushed += lateSampleBytes + int64(e.Insert(t, v, h))
+	before := extraBytes(e)
+	size := lateSampleBytes + int64(e.Insert(t, v, h))
+	sh.scattered += sh.countExtra(e, before, size)
 }
 
 // noteLate tells readers that a series has changed at a time that is not later than its newest.

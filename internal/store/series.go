@@ -54,10 +54,11 @@ func (s *series) is(t traits) bool { return s.traits&t != 0 }
 type marks uint8
 
 const (
-	idleBits    marks = 0b11      // count the sweeps since the last write
-	cameBack    marks = 2 << iota // see returned
-	withExtra                     // see hasExtra
-	lacksOldest                   // its oldest time is math.MaxInt64, whatever its cohort's
+	idleBits     marks = 0b11      // count the sweeps since the last write
+	cameBack     marks = 2 << iota // see returned
+	withExtra                      // see hasExtra
+	lacksOldest                    // its oldest time is math.MaxInt64, whatever its cohort's
+	ofHistograms                   // it has had a native histogram in order since the shard was opened
 )
 
 func (s *series) mark(m marks, on bool) {

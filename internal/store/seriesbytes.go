@@ -8,11 +8,16 @@ type SeriesMemory struct {
 	Bytes  int64
 	// TextBytes is the part of Bytes that is the labels' text.
 	TextBytes int64
+	// ChunkBytes is the part of Bytes that is kept for the open chunks of native histograms. Those that exist are in Flushable too.
+	ChunkBytes int64
 }
 
-// SeriesMemory is as of the last entry that changed the counts, or the last Review. It takes no lock.
+// SeriesMemory is as of the last entry that defined series or changed the counts, or the last Review. It takes no lock.
 func (sh *Shard) SeriesMemory() SeriesMemory {
-	return SeriesMemory{Weight: sh.counts.resident.Load(), Bytes: sh.counts.bytes.Load(), TextBytes: sh.counts.textBytes.Load()}
+	chunks := sh.headline().histograms * openChunkBytes
+	return SeriesMemory{
+		Weight: sh.counts.resident.Load(), Bytes: sh.counts.bytes.Load() + chunks, TextBytes: sh.counts.textBytes.Load(), ChunkBytes: chunks,
+	}
 }
 
 // measureSeries renews SeriesMemory's bytes. The caller holds mu.
@@ -47,9 +52,6 @@ func (sh *Shard) seriesBytes() int64 {
 
 // retiredBytes is about what the series in limbo take. The caller holds mu.
 func (sh *Shard) retiredBytes() int64 {
-	var retirees int64
-	for _, peers := range sh.limbo {
-		retirees += int64(len(peers))
-	}
+	retirees := int64(sh.counts.frozenRetirees + len(sh.limboLog.came) - len(sh.limboLog.left))
 	return retirees * (int64(unsafe.Sizeof(retiree{})) + MapBytes[[2]uint64, *retiree]())
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -36,6 +37,7 @@ type Histograms struct {
 	// that one of its histograms lists.
 	width, given, written, listed int
 	lastLayout                    int // where the last of the open block's layouts has its spans
+	closedBytes                   int // that the blocks before the open one point to
 }
 
 // fits reports whether the open chunk should take a histogram that lists some buckets, of which n are not empty.
@@ -54,13 +56,32 @@ func (hs *Histograms) fits(kind byte, listed, n int) bool {
 
 // Append adds a histogram that is later than all the others, and returns about how many bytes it takes, at least one.
 func (hs *Histograms) Append(t int64, h *histogram.FloatHistogram) int {
+	open := max(len(hs.blocks)-1, 0)
 	size := hs.add(t, h)
+	for ; open < len(hs.blocks)-1; open++ {
+		hs.closedBytes += hs.blocks[open].heldBytes()
+	}
 	hs.appended++
 	if hs.appended < worthAppender {
 		hs.appender = nil
 	}
 	return size
 }
+
+// Bytes returns the memory that hs takes, itself included.
+func (hs *Histograms) Bytes() int64 {
+	const chunkBytes, appenderBytes = 32, 256
+	bytes := int(unsafe.Sizeof(*hs)) + cap(hs.blocks)*int(unsafe.Sizeof(Block{})) + hs.closedBytes
+	if len(hs.blocks) > 0 {
+		bytes += chunkBytes + hs.blocks[len(hs.blocks)-1].heldBytes()
+	}
+	if hs.appender != nil {
+		bytes += appenderBytes + 16*hs.width
+	}
+	return int64(bytes)
+}
+
+func (b *Block) heldBytes() int { return cap(b.body) + cap(b.times) }
 
 func (hs *Histograms) add(t int64, given *histogram.FloatHistogram) int {
 	h, compact := new(*given), native.IsCompact(given) // The chunk may replace its buckets by padded ones.

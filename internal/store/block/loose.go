@@ -24,6 +24,9 @@ func (l *Loose) Add(t int64, h *histogram.FloatHistogram) (v float64, standIn *h
 	return float64(at), reduced, len(l.data) - at
 }
 
+// Bytes returns the memory that l points to.
+func (l *Loose) Bytes() int { return cap(l.data) }
+
 // Merge is dst.Merge for a run whose histograms are l's.
 func (l *Loose) Merge(run *Samples, mint, maxt int64, dst *Samples) error {
 	if from, to := Within(run.T, mint, maxt); !dst.MayGrow(to - from) {

@@ -17,7 +17,7 @@ func TestLateSamplesInRandomOrderStayInFewRuns(t *testing.T) {
 	for _, at := range rand.New(rand.NewPCG(1, 1)).Perm(n) {
 		e.Insert(int64(at), float64(at), nil)
 	}
-	require.Less(t, len(e.late), 10)
+	require.Less(t, len(e.closed.runs), 10)
 	var got block.Samples
 	require.NoError(t, e.Load(math.MinInt64, math.MaxInt64, &got))
 	require.Len(t, got.T, n)

@@ -53,23 +53,13 @@ func PrefetchInserts(extras []*Extra) {
 	var capacity [2 * PrefetchLen]uintptr
 	lines := capacity[:0]
 	for _, e := range extras {
-		lines = append(lines, uintptr(unsafe.Pointer(&e.late)), uintptr(unsafe.Pointer(&e.until)))
+		lines = append(lines, uintptr(unsafe.Pointer(&e.times)), uintptr(unsafe.Pointer(&e.until)))
 	}
 	lane.Prefetch(lines)
 	lines = lines[:0]
 	for _, e := range extras {
-		if e.HasLate() {
-			run := &e.late[len(e.late)-1]
-			lines = append(lines, uintptr(unsafe.Pointer(&run.T)), uintptr(unsafe.Pointer(&run.Rising)))
-		}
-	}
-	lane.Prefetch(lines)
-	lines = lines[:0]
-	for _, e := range extras {
-		if e.HasLate() {
-			run := &e.late[len(e.late)-1]
-			last := len(run.T) - 1
-			lines = append(lines, uintptr(unsafe.Pointer(&run.T[last])), uintptr(unsafe.Pointer(&run.V[last])))
+		if last := len(e.times) - 1; last >= 0 {
+			lines = append(lines, uintptr(unsafe.Pointer(&e.times[last])), uintptr(unsafe.Pointer(&e.values[last])))
 		}
 	}
 	lane.Prefetch(lines)

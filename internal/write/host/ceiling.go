@@ -1,7 +1,6 @@
 package host
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,90 +13,112 @@ import (
 )
 
 // A backup stores whatever its primaries admit. Three primaries that each filled their own room would bring it three times as
-// much. So a node at its ceiling tells its peers, and they answer for it on the shards that it holds.
+// much. So a node that is at its ceiling, or short of room for samples, tells its peers. They answer for it on the shards that it holds.
 
-// ceilingMethod carries what quota.Ceiling.Append returns.
+// ceilingMethod carries what quota.Fullness.Append returns.
 var ceilingMethod = rpc.Method{Name: "limit.ceiling", Lane: rpc.Write}
 
-// ceilingHolds is how long a node's word that it is at its ceiling holds. The node repeats that every second.
-const ceilingHolds = 3 * time.Second
+// A node's word that it is full holds for fullnessHolds. The node repeats that after tellFullnessEvery, and tells of a change at once.
+const fullnessHolds, tellFullnessEvery = 3 * time.Second, time.Second / 2
 
-// peerCeilings has the peers that are at their ceilings.
-type peerCeilings struct {
-	hasAny atomic.Bool // spares writes the lock
+// fullPeers has the peers that are full.
+type fullPeers struct {
+	hasAny, hasShortage atomic.Bool // spare writes the lock
 
 	mu     sync.Mutex
-	byNode map[cluster.ID]peerCeiling
+	byNode map[cluster.ID]fullPeer
+
+	// What this node has last told them. These belong to runRelief.
+	told   quota.Fullness
+	toldAt time.Duration
 }
 
-type peerCeiling struct {
-	quota.Ceiling
+type fullPeer struct {
+	quota.Fullness
 	until time.Duration
 }
 
-func (p *peerCeilings) note(id cluster.ID, c quota.Ceiling, now time.Duration) {
+func (p *fullPeers) note(id cluster.ID, f quota.Fullness, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.byNode == nil {
-		p.byNode = map[cluster.ID]peerCeiling{}
+		p.byNode = map[cluster.ID]fullPeer{}
 	}
-	p.byNode[id] = peerCeiling{c, now + ceilingHolds}
-	p.hasAny.Store(true)
+	p.byNode[id] = fullPeer{f, now + fullnessHolds}
+	p.expireLocked(now)
 }
 
-func (p *peerCeilings) expire(now time.Duration) {
+func (p *fullPeers) expire(now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.byNode, func(_ cluster.ID, c peerCeiling) bool { return c.until <= now })
-	p.hasAny.Store(len(p.byNode) > 0)
+	p.expireLocked(now)
 }
 
-// backupsCeiling returns the strictest answer of the other nodes in a shard's view.
-func (h *Host) backupsCeiling(id cluster.ShardID) (c quota.Ceiling) {
+func (p *fullPeers) expireLocked(now time.Duration) {
+	var all quota.Fullness
+	for id, peer := range p.byNode {
+		if peer.until <= now || peer.Fullness == (quota.Fullness{}) {
+			delete(p.byNode, id)
+		} else {
+			all = all.Or(peer.Fullness)
+		}
+	}
+	p.hasAny.Store(len(p.byNode) > 0)
+	p.hasShortage.Store(all.Shortage != quota.NoShortage)
+}
+
+// backupsFullness returns the strictest answer of the other nodes in a shard's view.
+func (h *Host) backupsFullness(id cluster.ShardID) (f quota.Fullness) {
 	p := &h.series.peers
 	if !p.hasAny.Load() {
-		return c
+		return f
 	}
 	m := h.cfg.Control.Map()
 	if m == nil || int(id) >= len(m.Shards) {
-		return c
+		return f
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, node := range m.Shards[id].View.InSync {
-		c = c.Or(p.byNode[node].Ceiling)
+		f = f.Or(p.byNode[node].Fullness)
 	}
-	return c
+	return f
 }
 
-// tellCeiling belongs to the upkeep loop.
-func (h *Host) tellCeiling() {
-	h.series.peers.expire(h.now())
-	m := h.cfg.Control.Map()
+// tellFullness belongs to runRelief.
+func (h *Host) tellFullness() {
+	m, p := h.cfg.Control.Map(), &h.series.peers
 	if m == nil || m.Level() < level.Grown || h.series.max.Load() == 0 {
 		return
 	}
-	c := h.series.ceiling()
-	if c == (quota.Ceiling{}) {
+	f := h.series.fullness()
+	if f == p.told && (f == quota.Fullness{} || h.now()-p.toldAt < tellFullnessEvery) {
 		return
 	}
-	message, told := c.Append(nil, string(h.cfg.ID)), map[cluster.ID]bool{h.cfg.ID: true}
+	p.told = f
+	p.toldAt = h.now()
+	h.tellPeers(m, ceilingMethod, f.Append(nil, string(h.cfg.ID)))
+}
+
+// tellPeers sends a message to each node with which this one shares a view.
+func (h *Host) tellPeers(m *cluster.Map, method rpc.Method, message []byte) {
+	told := map[cluster.ID]bool{h.cfg.ID: true}
 	for i := range m.Shards {
 		members := m.Shards[i].View.InSync
 		for _, id := range members {
 			if !told[id] && slices.Contains(members, h.cfg.ID) {
 				told[id] = true
-				h.cfg.Pool.Send(m.Members[id].Address, ceilingMethod, message)
+				h.cfg.Pool.Send(m.Members[id].Address, method, message)
 			}
 		}
 	}
 }
 
-func (h *Host) hearCeiling(message []byte) {
-	node, c, err := quota.ReadCeiling(message)
+func (h *Host) hearFullness(message []byte) {
+	node, f, err := quota.ReadFullness(message)
 	if err != nil {
 		h.cfg.Logger.Warn("ignoring a peer's word that its memory is full", "err", err)
 		return
 	}
-	h.series.peers.note(cluster.ID(node), c, h.now())
+	h.series.peers.note(cluster.ID(node), f, h.now())
 }

@@ -65,6 +65,9 @@ func (h *Host) maybeDefer(s *slot, t *replica.Task, now time.Duration) (due int6
 	if slices.ContainsFunc(t.Entries, isLong) || h.deferredWeight.Load()+weight > maxDeferredOfNode {
 		return 0, false
 	}
+	if !h.series.meter.mayDefer(h.deferredWeight.Load() + weight) {
+		return 0, false
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	before := d.weight.Load()
@@ -184,7 +187,7 @@ func (d *deferred) take() ([]replica.Entry, *store.Shard, cluster.Position) {
 }
 
 func (h *Host) applyAfter(s *slot, sh *store.Shard, after cluster.Position, entries []replica.Entry) error {
-	if err := h.replay(s.id, sh, after, func() {}); err != nil {
+	if err := h.replay(s, sh, after, func() {}); err != nil {
 		return err
 	}
 	return h.applyEntries(s, sh, entries, func() {})

@@ -143,7 +143,12 @@ func (h *Host) applyPausing(t *replica.Task, pause func()) {
 	}
 	sh, err := h.bringTo(s, t.After)
 	if err == nil {
-		err = h.applyEntries(s, sh, t.Entries, pause)
+		err = h.applyEntries(s, sh, t.Entries, func() {
+			if t.Missed {
+				h.makeRoom()
+			}
+			pause()
+		})
 	}
 	t.Failed = err != nil
 	if errors.Is(err, store.ErrDisk) {
@@ -161,16 +166,21 @@ func (h *Host) applyEntries(s *slot, sh *store.Shard, entries []replica.Entry, p
 		pause()
 		if n, failure := applyTogether(sh, entries[i:]); n > 0 {
 			i, err = i+n-1, failure
-			continue
-		}
-		e := &entries[i]
-		if w, ok := e.Client.(*pending); ok {
-			w.pos = e.Pos
-			s.counter.during(w.room, func() { err = h.apply(s.id, sh, e.Pos, e.Data, &w.result) })
 		} else {
-			err = h.apply(s.id, sh, e.Pos, e.Data, nil)
+			err = h.applyEntry(s, sh, &entries[i])
 		}
+		h.series.noteGrowth(s, sh)
 	}
+	return err
+}
+
+func (h *Host) applyEntry(s *slot, sh *store.Shard, e *replica.Entry) (err error) {
+	w, ok := e.Client.(*pending)
+	if !ok {
+		return h.apply(s.id, sh, e.Pos, e.Data, nil)
+	}
+	w.pos = e.Pos
+	s.counter.during(w.room, func() { err = h.apply(s.id, sh, e.Pos, e.Data, &w.result) })
 	return err
 }
 
@@ -204,7 +214,7 @@ func applyTogether(sh *store.Shard, entries []replica.Entry) (n int, err error) 
 // apply waits for the disk if the entry needs it. At start-up it fails instead, as it does if the shard is better copied.
 func (h *Host) apply(id cluster.ShardID, sh *store.Shard, pos cluster.Position, entry []byte, result *batch.Result) error {
 	err := sh.Apply(pos, entry, result)
-	if err != nil && errors.Is(err, store.ErrDisk) && h.ctx != nil {
+	if err != nil && errors.Is(err, store.ErrDisk) && !h.isRecovering() {
 		began := h.now()
 		h.persist(func() error {
 			if err = sh.Apply(pos, entry, result); errors.Is(err, store.ErrDisk) && (h.now()-began < forfeitAfter || !h.dispensable(id)) {
@@ -241,7 +251,7 @@ func (h *Host) bringTo(s *slot, pos cluster.Position) (sh *store.Shard, err erro
 	if err != nil {
 		return nil, err
 	}
-	return sh, h.replay(s.id, sh, pos, func() {})
+	return sh, h.replay(s, sh, pos, func() {})
 }
 
 func (h *Host) open(s *slot) (*store.Shard, error) {
@@ -255,18 +265,19 @@ func (h *Host) open(s *slot) (*store.Shard, error) {
 var errDiverged = errors.New("the store and the log disagree")
 
 // replay applies entries from the log until the shard is at pos. It calls pause before each.
-func (h *Host) replay(id cluster.ShardID, sh *store.Shard, pos cluster.Position, pause func()) (err error) {
+func (h *Host) replay(s *slot, sh *store.Shard, pos cluster.Position, pause func()) (err error) {
 	at := sh.Position()
 	if at == pos {
 		return nil
 	}
 	defer sh.ForgetArrivals()
-	readErr := h.log.Read(id, at.Index+1, pos.Index, func(r *wal.Record) bool {
+	readErr := h.log.Read(s.id, at.Index+1, pos.Index, func(r *wal.Record) bool {
 		if r.Prev() != at {
 			return false
 		}
 		pause()
-		at, err = r.Pos, h.apply(id, sh, r.Pos, r.Data, nil)
+		at, err = r.Pos, h.apply(s.id, sh, r.Pos, r.Data, nil)
+		h.series.noteGrowth(s, sh)
 		return err == nil
 	})
 	if err = errors.Join(err, readErr); err == nil && at != pos {

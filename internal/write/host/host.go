@@ -108,6 +108,7 @@ type Host struct {
 	ledger     ledgerFile
 	slots      slots
 	strain     strain
+	relief     relief
 	expiry     expiry
 	exports    exports
 	exemplars  exemplarRooms
@@ -191,17 +192,20 @@ func Start(cfg Config) (*Host, error) {
 	h.ledger = ledgerFile{path: cfg.LedgerFile, log: cfg.Logger}
 	h.series.ledger = quota.Restore(cfg.MaxSeries, h.ledger.load())
 	h.series.setRoom(quota.FixedRoom(cfg.MaxSeries))
+	h.relief.wanted = make(chan struct{}, 1)
 	if cfg.Memory > 0 {
-		h.series.meter = newMemoryMeter(cfg, &h.slots)
+		h.series.meter = newMemoryMeter(cfg, &h.slots, h.relief.wanted)
 	}
 	if cfg.MaxSeries > 0 {
 		h.slots.limit = &h.series
 	}
+	h.ctx, h.stop = context.WithCancel(context.Background())
 	found, err := h.recover()
 	if err != nil {
+		h.stop()
+		h.series.meter.close()
 		return nil, fmt.Errorf("recover the shards of %s: %w", cfg.ID, err)
 	}
-	h.ctx, h.stop = context.WithCancel(context.Background())
 	for _, a := range []**alarm{&h.clock, &h.reminder} {
 		if *a, err = newAlarm(); err != nil {
 			return nil, errors.Join(err, h.Close())
@@ -212,7 +216,7 @@ func Start(cfg Config) (*Host, error) {
 	h.metrics = newMetrics(h)
 	h.series.refused = h.metrics.refusedSeries
 	h.series.review(h.slots.held(), runtime.GOMAXPROCS(0))
-	h.series.measure(cfg.Store.Stats())
+	h.series.endRecovery()
 	h.series.tick()
 	h.measureFootprint()
 
@@ -221,7 +225,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Receive(frameMethod, h.receive)
 	cfg.Server.Watch(frameMethod, h.watch)
 	cfg.Server.Receive(refusalsMethod, h.hearRefusals)
-	cfg.Server.Receive(ceilingMethod, h.hearCeiling)
+	cfg.Server.Receive(ceilingMethod, h.hearFullness)
 	cfg.Server.Receive(shortMethod, func(id []byte) { h.capacity.noteShort(cluster.ID(id), h.now()) })
 	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod, loadMethod} {
 		cfg.Server.Accept(m, func(req []byte, answer func([]byte, error)) { h.write(req, m == batch.PhasedMethod, answer) })
@@ -235,7 +239,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Handle(wholeMethod, h.serveWhole)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
-	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares, h.runRedos, h.runMoves, h.runReviews, h.runKeys} {
+	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runRelief, h.runSpares, h.runRedos, h.runMoves, h.runReviews, h.runKeys} {
 		h.running.Go(loop)
 	}
 	return h, nil

@@ -101,7 +101,7 @@ func (h *Host) resolveKeys(c *call, logFull bool) error {
 			c.unresolved--
 		case resolved.Data != nil:
 			e.Data, w.keyCut = resolved.Data, resolved.Cut
-		case h.mayMerge(*e, logFull):
+		case !c.growth.isReckoned && h.mayMerge(*e, logFull):
 			w.merged, w.floats, w.fence = len(resolved.Floats), resolved.Floats, e.Fence
 		default:
 			var b batch.Builder

@@ -35,7 +35,7 @@ type seriesLimit struct {
 	cullEvery atomic.Int64 // how often to look for series that have ended, or 0 while they take little room
 	refusal   atomic.Pointer[refusal]
 	refused   prometheus.Counter
-	peers     peerCeilings
+	peers     fullPeers
 	batches   sync.Pool // of *batch.Batch
 	toldAt    time.Time // see tellRefusals
 
@@ -47,6 +47,12 @@ type seriesLimit struct {
 type refusal struct {
 	at          time.Time
 	metric, job string
+}
+
+// newcomer is a define of a series or a stream that is not live.
+type newcomer struct {
+	index int
+	need  store.Need
 }
 
 // reservation is the room that an entry's new series hold between vet and the store.
@@ -119,10 +125,10 @@ func (l *seriesLimit) save() []byte {
 	return l.ledger.Save(time.Now())
 }
 
-func (l *seriesLimit) ceiling() quota.Ceiling {
+func (l *seriesLimit) fullness() quota.Fullness {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.ledger.Ceiling(1)
+	return quota.Fullness{Ceiling: l.ledger.Ceiling(1), Shortage: l.meter.shortage()}
 }
 
 func (l *seriesLimit) tell() []byte {
@@ -142,7 +148,6 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline, 
 	if outline.Defines == 0 || l.max.Load() == 0 {
 		return entry, nil, nil
 	}
-	l.measureIfGrown()
 	if backups == (quota.Ceiling{}) {
 		if r := l.reserveUnchecked(int64(outline.Defines + outline.LabelBytes/store.WeightBytes)); r != nil {
 			return entry, nil, r
@@ -158,9 +163,13 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline, 
 	}
 	// A gateway that has restarted defines every series again, and so does each request that was sent before the first reply.
 	firsts, sameAs := map[string]int{}, map[int]int{}
-	var fresh []int
+	var fresh []newcomer
 	for i, lset := range b.Defines {
-		if sh != nil && (!sh.NeedsRoom(lset) || hasLeft(sh, lset, b.Pins)) {
+		need := store.NeedsSeries
+		if sh != nil {
+			need = sh.NeedOf(lset)
+		}
+		if need == store.NeedsNothing || (sh != nil && hasLeft(sh, lset, b.Pins)) {
 			continue
 		}
 		name := string(lset.Bytes(nil))
@@ -168,7 +177,7 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline, 
 			sameAs[i] = first
 		} else {
 			firsts[name] = i
-			fresh = append(fresh, i)
+			fresh = append(fresh, newcomer{i, need})
 		}
 	}
 	if len(fresh) == 0 {
@@ -203,10 +212,11 @@ func hasLeft(sh *store.Shard, lset labels.Labels, pins []widen.Pin) bool {
 }
 
 // admit returns why each of the series is refused, or nil if none is. Only the fresh ones can be.
-func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.Span, backups quota.Ceiling) (refused []batch.Cause, _ *reservation) {
+func (l *seriesLimit) admit(series []labels.Labels, fresh []newcomer, spans []batch.Span, backups quota.Ceiling) (refused []batch.Cause, _ *reservation) {
 	asks := make([]quota.Ask, len(fresh))
-	for k, i := range fresh {
-		asks[k] = quota.Ask{Group: store.GroupOf(series[i]), Weight: store.Weight(series[i]), Span: spans[i], Backups: backups}
+	for k, n := range fresh {
+		lset := series[n.index]
+		asks[k] = quota.Ask{Group: store.GroupOf(lset), Weight: store.Weight(lset), Span: spans[n.index], Need: n.need, Backups: backups}
 	}
 	l.mu.Lock()
 	now := time.Now()
@@ -214,7 +224,8 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.S
 	l.unlock()
 
 	overLimit := 0
-	for k, i := range fresh {
+	for k, n := range fresh {
+		i := n.index
 		if causes[k] == 0 {
 			continue
 		}

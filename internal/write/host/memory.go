@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/quota"
 )
 
 const (
-	// The series are measured again once they have grown by this part of the limit. A second of series with long labels could fill a small node.
-	measurePart = 256
+	// The shards are measured again once they have grown by this part of the memory. A second of writes could fill a small node.
+	measurePart = 512
 	// The published limit moves in steps of this part, so that the controller need not hear of each new series.
 	limitStep = 128
 	// When many series retire, the labels' text is copied to a new dictionary while the old one is still in use.
@@ -24,28 +25,45 @@ const (
 	wavePart, retireeBytes, leastWave = 128, 150, 16_384
 )
 
-// memoryMeter keeps the series limit in step with the node's memory. Measuring takes no shard's lock, and visits no series.
+// memoryMeter keeps the series limit and the room for samples in step with the node's memory. Measuring takes no shard's lock,
+// and visits no series.
 type memoryMeter struct {
 	budget      *memory.Budget
 	series      *memory.Pool // with their samples
 	checkpoints *memory.Pool
 	slots       *slots
-	dueAt       atomic.Int64 // the resident weight at which to measure again
-	held        atomic.Int64 // see quota.Memory.Held
-	lasting     atomic.Int64 // see quota.Memory.Lasting
-	tight       atomic.Bool
-	retired     atomic.Int64 // bytes, as in store.Usage
-	mu          sync.Mutex   // taken before seriesLimit.mu
-	memory      quota.Memory
-	collection  uint64 // the last that memory was told of
+	wake        chan<- struct{} // see runRelief
+	step        int64           // see measurePart
+	grown       atomic.Int64    // since the last measuring
+
+	// As of that measuring.
+	held       atomic.Int64 // see quota.Memory.Held
+	lasting    atomic.Int64 // see quota.Memory.Lasting
+	limitBytes atomic.Int64 // see quota.Room.Bytes
+	tight      atomic.Bool
+	flushable  atomic.Int64 // bytes, as in store.Flushable
+	retired    atomic.Int64 // the part of those that is retired series
+	sampleRoom atomic.Pointer[quota.SampleRoom]
+
+	// The sums of growth.bytes, over the calls under way.
+	reckoned, unreckoned atomic.Int64
+
+	mu           sync.Mutex // taken before seriesLimit.mu
+	memory       quota.Memory
+	collection   uint64 // the last that memory was told of
+	fullness     quota.Fullness
+	isRecovering bool // The shards have no counts yet, so nothing can be said of the limit.
 }
 
-func newMemoryMeter(cfg Config, slots *slots) *memoryMeter {
-	return &memoryMeter{
-		budget: cfg.Budget, slots: slots, memory: quota.Memory{Total: cfg.Memory},
+func newMemoryMeter(cfg Config, slots *slots, wake chan<- struct{}) *memoryMeter {
+	m := &memoryMeter{
+		budget: cfg.Budget, slots: slots, wake: wake, step: cfg.Memory / measurePart,
+		memory: quota.Memory{Total: cfg.Memory}, isRecovering: true,
 		series:      cfg.Budget.Pool("series", memory.Limits{}),
 		checkpoints: cfg.Budget.Pool("checkpoints", memory.Insistent()),
 	}
+	m.sampleRoom.Store(new(m.memory.SampleRoom()))
+	return m
 }
 
 // close is for a node that begins another life in the same process. m may be nil.
@@ -55,50 +73,59 @@ func (m *memoryMeter) close() {
 	}
 }
 
-// measureIfGrown is for a write with new series. It does not wait for another write's measuring.
-func (l *seriesLimit) measureIfGrown() {
+// noteGrowth follows the applying of entries to a slot's copy. It does not wait for another's measuring.
+func (l *seriesLimit) noteGrowth(s *slot, sh *store.Shard) {
 	m := l.meter
-	if m == nil || l.resident.Load() < m.dueAt.Load() || !m.mu.TryLock() {
+	if m == nil {
+		return
+	}
+	bytes := sh.SeriesMemory().Bytes + sh.Flushable().Total()
+	more := bytes - s.bytes.Swap(bytes)
+	if more <= 0 || m.grown.Add(more) < m.step || !m.mu.TryLock() {
 		return
 	}
 	defer m.mu.Unlock()
 	l.measureLocked()
 }
 
-// measure takes the usage of all shards.
-func (l *seriesLimit) measure(usage store.Usage) {
-	m := l.meter
-	if m == nil {
-		return
+func (l *seriesLimit) measure() {
+	if m := l.meter; m != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		l.measureLocked()
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.retired.Store(usage.Retired)
-	m.memory.Flushable = usage.Unflushed + usage.Scattered + usage.Retired
-	l.measureLocked()
+}
+
+// endRecovery is measure once the shards have their counts.
+func (l *seriesLimit) endRecovery() {
+	if m := l.meter; m != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.isRecovering = false
+		l.measureLocked()
+	}
 }
 
 // measureLocked needs the meter's mu.
 func (l *seriesLimit) measureLocked() {
 	m := l.meter
-	var series store.SeriesMemory
-	m.memory.LargestShard = 0
-	for _, s := range m.slots.all() {
-		if sh := s.held.Load(); sh != nil {
-			one := sh.SeriesMemory()
-			series.Weight += one.Weight
-			series.Bytes += one.Bytes + textCopies*one.TextBytes
-			m.memory.LargestShard = max(m.memory.LargestShard, one.Bytes)
-		}
-	}
+	m.grown.Store(0)
+	m.sumShards()
 	l.mu.Lock()
-	series.Bytes += l.ledger.Bytes()
+	m.memory.Series.Bytes += l.ledger.Bytes()
 	l.mu.Unlock()
-	m.memory.Series = series
-	m.series.Set(series.Bytes + m.memory.Flushable)
+	m.series.Set(m.memory.Counted())
 	if uncounted, collection := m.budget.Uncounted(); collection != m.collection {
 		m.collection = collection
 		m.memory.Collected(m.series.Used()+uncounted, time.Now())
+	}
+	m.sampleRoom.Store(new(m.memory.SampleRoom()))
+	m.flushable.Store(m.memory.Flushable)
+	m.held.Store(m.memory.Held())
+	m.lasting.Store(m.memory.Lasting())
+	m.tight.Store(m.memory.IsTight())
+	if m.isRecovering {
+		return
 	}
 
 	room := m.memory.Room()
@@ -106,10 +133,35 @@ func (l *seriesLimit) measureLocked() {
 		room.Counted = was
 	}
 	l.setRoom(room)
-	m.held.Store(m.memory.Held())
-	m.lasting.Store(m.memory.Lasting())
-	m.tight.Store(m.memory.IsTight())
-	m.dueAt.Store(l.resident.Load() + room.Counted/measurePart)
+	m.limitBytes.Store(room.Bytes)
+	if f := l.fullness(); f != m.fullness || m.needsRelief() {
+		m.fullness = f
+		pulse.Wake(m.wake)
+	}
+}
+
+// sumShards needs mu.
+func (m *memoryMeter) sumShards() {
+	var series store.SeriesMemory
+	var largest, flushable, retired int64
+	for _, s := range m.slots.all() {
+		sh := s.held.Load()
+		if sh == nil {
+			continue
+		}
+		one, f := sh.SeriesMemory(), sh.Flushable()
+		s.bytes.Store(one.Bytes + f.Total())
+		series.Weight += one.Weight
+		series.Bytes += one.Bytes + textCopies*one.TextBytes
+		series.ChunkBytes += one.ChunkBytes
+		largest = max(largest, one.Bytes-one.ChunkBytes)
+		flushable += f.Total()
+		retired += f.Retired
+	}
+	m.memory.Series = series
+	m.memory.LargestShard = largest
+	m.memory.Flushable = flushable
+	m.retired.Store(retired)
 }
 
 func (l *seriesLimit) isTight() bool { return l.meter != nil && l.meter.tight.Load() }
@@ -144,9 +196,10 @@ func (h *Host) LastingMemory() int64 {
 }
 
 // followMemory belongs to the upkeep loop.
-func (h *Host) followMemory(usage store.Usage) {
-	h.series.measure(usage)
-	h.tellCeiling()
+func (h *Host) followMemory() {
+	h.series.measure()
+	h.series.peers.expire(h.now())
+	pulse.Wake(h.relief.wanted)
 	if h.series.isTight() {
 		h.unmapFiles(tightCollectEvery)
 	}

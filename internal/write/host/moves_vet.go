@@ -31,6 +31,8 @@ func (h *Host) vetStep(e batch.Entry, w *pending, logFull bool) (data []byte, ha
 		w.cause = h.causeLogFull()
 	case adds && !h.series.fitsLoad(sh, step.Samples):
 		w.cause = causeNoRoomForSeries
+	case adds:
+		w.cause = h.vetLoadGrowth(w.call, e.Shard, step.Samples)
 	}
 	if w.cause != "" {
 		return nil, false

@@ -49,7 +49,7 @@ func (h *Host) stepFor(peer cluster.ID, f func(*replica.Node)) bool {
 			h.copies.commits.Observe(time.Since(c.submitted))
 			h.noteCommit(c, peer)
 		}
-		c.answer(h.encodeReply(c), nil)
+		h.finish(c, h.encodeReply(c), nil)
 	}
 	return true
 }

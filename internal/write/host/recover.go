@@ -61,6 +61,9 @@ func (h *Host) recover() ([]replica.Found, error) {
 	return found, nil
 }
 
+// isRecovering reports whether Start is still replaying the log. There is no protocol until then.
+func (h *Host) isRecovering() bool { return h.node == nil }
+
 // alone reports whether a write is acknowledged with no copy but this node's.
 func (h *Host) alone() bool {
 	m := h.cfg.Control.Map()
@@ -115,6 +118,7 @@ func (h *Host) openCheckpoint(f *replica.Found) error {
 	switch {
 	case err == nil:
 		f.Checkpoint = sh.Position()
+		h.series.noteGrowth(s, sh)
 	case errors.Is(err, store.ErrCorrupt):
 		f.Broken = true
 		h.giveUp(s, err)
@@ -174,7 +178,8 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 	}
 	worker := h.cfg.Cores.Begin(sched.CatchUp)
 	defer worker.End()
-	err = h.replay(s.id, sh, f.Log.At(f.Commit), func() {
+	err = h.replay(s, sh, f.Log.At(f.Commit), func() {
+		h.makeRoom()
 		if goesOnWithout(h.cfg.Control.Map(), s.id, h.cfg.ID) {
 			_ = worker.Pause(context.Background()) // It fails only with its context.
 		}

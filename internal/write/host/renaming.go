@@ -70,7 +70,7 @@ func (h *Host) vetDefines(e batch.Entry, w *pending, outline batch.Outline) (dat
 		data, w.cut = vetTenants(e.Data, *w.reserved)
 	}
 	if data == nil {
-		data, w.cut, w.room = h.series.vet(h.Held(e.Shard), e.Data, outline, h.backupsCeiling(e.Shard))
+		data, w.cut, w.room = h.series.vet(h.Held(e.Shard), e.Data, outline, h.backupsFullness(e.Shard).Ceiling)
 	}
 	return data
 }

@@ -135,6 +135,11 @@ func newRig(tb testing.TB, nodes, shards int, tune func(*Config)) *rig {
 }
 
 func (r *rig) start(i int) {
+	r.startUnlisted(i)
+	r.list(i)
+}
+
+func (r *rig) startUnlisted(i int) {
 	n := r.nodes[i]
 	st, err := store.Open(filepath.Join(n.dir, "store"), store.Options{SyncDir: n.syncDir, MaxExemplarBytes: n.maxExemplarBytes})
 	require.NoError(r.tb, err)
@@ -161,8 +166,13 @@ func (r *rig) start(i int) {
 	require.NoError(r.tb, err)
 	n.host.Store(h)
 	n.shutdown = func() { require.NoError(r.tb, errors.Join(h.Close(), server.Close(), cfg.Pool.Close(), st.Close())) }
+}
+
+// list puts a node's address in the map.
+func (r *rig) list(i int) {
+	cfg := r.host(i).cfg
 	r.control.edit(func(m *cluster.Map) {
-		m.Members[n.id] = cluster.Member{ID: n.id, Role: cluster.Node, Address: server.Addr(), State: cluster.Up}
+		m.Members[cfg.ID] = cluster.Member{ID: cfg.ID, Role: cluster.Node, Address: cfg.Server.Addr(), State: cluster.Up}
 	})
 }
 

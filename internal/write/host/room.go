@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -119,7 +118,7 @@ func hasSamples(entry []byte) bool {
 // followRoom sets the log's limit for the live series, the memory and the disk, and tells the peers if the disk is short of room.
 func (h *Host) followRoom() {
 	size, usage := h.log.Size(), h.cfg.Store.Stats()
-	h.followMemory(usage)
+	h.followMemory()
 	most := min(h.cfg.MaxLogBytes, logBytesFor(h.cfg.MaxUnflushedBytes, size, usage.Unflushed))
 	if disk, err := h.cfg.Space(h.cfg.Dir); err != nil {
 		h.noteDiskFailure(err, time.Second)
@@ -146,19 +145,8 @@ func (h *Host) unmapFiles(within time.Duration) {
 }
 
 func (h *Host) tellShort() {
-	m := h.cfg.Control.Map()
-	if m == nil {
-		return
-	}
-	told := map[cluster.ID]bool{h.cfg.ID: true}
-	for i := range m.Shards {
-		members := m.Shards[i].View.InSync
-		for _, id := range members {
-			if !told[id] && slices.Contains(members, h.cfg.ID) {
-				told[id] = true
-				h.cfg.Pool.Send(m.Members[id].Address, shortMethod, []byte(h.cfg.ID))
-			}
-		}
+	if m := h.cfg.Control.Map(); m != nil {
+		h.tellPeers(m, shortMethod, []byte(h.cfg.ID))
 	}
 }
 

@@ -17,7 +17,7 @@ func TestALateSampleOfEachOfManySeriesBringsACheckpoint(t *testing.T) {
 	r.heal()
 	write := func(at int64) {
 		var b batch.Builder
-		for i := range 10_000 {
+		for i := range 40_000 {
 			b.Float(b.Define(labels.FromStrings("__name__", "m", "i", fmt.Sprint(i))), at, 1)
 		}
 		r.commit(batch.Entry{Data: b.Append(nil)})

@@ -19,6 +19,7 @@ type slot struct {
 	durable  atomic.Uint64               // the index of held's checkpoint, or of the last held's
 	copies   atomic.Uint32               // how often held has been replaced, which is the only way for a shard to go back
 	arriving atomic.Int64                // bytes that the copy in progress has fetched
+	bytes    atomic.Int64                // of held's series and samples, when the meter last looked
 	reported atomic.Pointer[store.Shard] // the copy whose damage has been logged
 	adopted  atomic.Pointer[adopted]
 	counter  shardCounter
@@ -27,6 +28,7 @@ type slot struct {
 
 	importing     sync.Mutex // held from the start of a copy to its end, and to forfeit the files; taken before files
 	checkpointing sync.Mutex // held from the start of a checkpoint to its end; taken before files
+	flushing      sync.Mutex // held by makeRoom while it writes the samples to a file
 	files         sync.Mutex // held to replace held, or to publish a checkpoint of it
 
 	failed bool // the last checkpoint did; under checkpointing

@@ -4,12 +4,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidemark/internal/write/quota"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
 const (
 	failingFor = checkpointRetry * 3 / 2 // after a failed checkpoint, by when it has been tried again
 	hungAfter  = 3 * time.Second         // for which checkpoints are under way and none gets further
+	// hungWhileShort takes its place on a node that is short of memory. That is less rare, and a large shard takes seconds.
+	hungWhileShort = 10 * time.Second
 )
 
 // strain follows whether checkpoints can shorten the log.
@@ -39,6 +42,7 @@ func (h *Host) forgiveFailures() {
 
 // reportStrain asks the peers to go on without this node if its log is out of hand. One whose checkpoints fail or hang does so by
 // the time that it refuses writes: the refusals hold the senders back, so its log would get no longer.
+// The same goes for one that holds writes back for lack of memory.
 func (h *Host) reportStrain() {
 	now := h.now()
 	size := h.log.Size()
@@ -46,8 +50,9 @@ func (h *Host) reportStrain() {
 	if len(h.capturing)+len(h.publishing) == 0 {
 		h.strain.movedAt.Store(int64(now))
 	}
-	failing := size > pinLimit*limit && now < time.Duration(h.strain.failingUntil.Load())
-	hung := size > refuseLimit*limit && now-time.Duration(h.strain.movedAt.Load()) >= hungAfter
+	shortage, stalled := h.series.meter.shortage(), now-time.Duration(h.strain.movedAt.Load())
+	failing := (size > pinLimit*limit || shortage != quota.NoShortage) && now < time.Duration(h.strain.failingUntil.Load())
+	hung := (size > refuseLimit*limit && stalled >= hungAfter) || (shortage == quota.ShortForAll && stalled >= hungWhileShort)
 	if !failing && !hung && size <= strainLimit*limit {
 		return
 	}

@@ -114,24 +114,17 @@ func holdsManyRetired(sh *store.Shard) bool {
 }
 
 // scattered returns the shards that should checkpoint to free memory. A late sample for each series takes far more of that than
-// of the log, and so does an entry that retires series. A node that is near its ceiling frees its other samples too.
+// of the log, and so does an entry that retires series.
 func (h *Host) scattered() map[*slot]bool {
 	sizes, total := map[*slot]int64{}, int64(0)
-	allowed, isTight := h.cfg.MaxUnflushedBytes/2, h.series.isTight()
-	if isTight {
-		allowed /= 4
-	}
+	allowed := h.cfg.MaxUnflushedBytes / 2
 	if h.wave() == 0 {
 		allowed = 0
 	}
 	for _, s := range h.slots.all() {
 		if sh := s.held.Load(); sh != nil {
 			usage := sh.Usage()
-			n := usage.Scattered + usage.Retired
-			if isTight {
-				n += usage.Unflushed
-			}
-			if n > 0 {
+			if n := usage.Scattered + usage.Retired; n > 0 {
 				sizes[s] = n
 				total += n
 			}
@@ -213,7 +206,8 @@ func (h *Host) checkpointLocked(s *slot) error {
 // the shard's series, and a runaway can fill a node with four shards that all come due at once.
 func (h *Host) inCapturingTurn(sh *store.Shard, f func() error) error {
 	const largePart, catalogCopies = 32, 4 // A catalog and its index take several times what the retired series do.
-	bytes := sh.SeriesMemory().Bytes + catalogCopies*sh.Usage().Retired
+	series := sh.SeriesMemory()
+	bytes := series.Bytes - series.ChunkBytes + catalogCopies*sh.Flushable().Retired
 	if h.cfg.Memory == 0 || bytes <= h.cfg.Memory/largePart {
 		return h.inTurn(h.capturing, f)
 	}

@@ -24,6 +24,7 @@ type call struct {
 	isSteps    bool        // its entries are steps of moves
 	adoptions  batch.Frame // to log before its entries
 	memory     *callMemory
+	growth     growth
 	writes     []pending
 	unresolved int // under Host.mu
 	arrived    time.Time
@@ -99,14 +100,15 @@ func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 	}
 	// This is the connection's reader. If it were held up, the gateway's next frames would be, and its probes of the link.
 	mayDefine := slices.ContainsFunc(c.frame, func(e batch.Entry) bool { return batch.MayDefine(e.Data) })
-	if len(req) > quickFrame || mayDefine || (c.keys != nil && h.mustRecall(c.frame)) {
+	h.beginGrowth(c)
+	if len(req) > quickFrame || mayDefine || c.growth.isReckoned || (c.keys != nil && h.mustRecall(c.frame)) {
 		go h.admit(c)
 	} else {
 		h.admit(c)
 	}
 }
 
-// quickFrame bytes are checked in a fraction of a millisecond. New series can wait for their shard's lock.
+// quickFrame bytes are checked in a fraction of a millisecond. New series and reckoning can wait for their shard's lock.
 const quickFrame = 128 << 10
 
 func (h *Host) admit(c *call) {
@@ -121,11 +123,11 @@ func (h *Host) admit(c *call) {
 	if c.keys == nil {
 		stamped = make([]byte, 0, c.size+len(c.frame)*batch.MaxStampBytes)
 	} else if err := h.resolveKeys(c, logFull); err != nil {
-		c.answer(nil, err)
+		h.finish(c, nil, err)
 		return
 	}
 	if c.unresolved == 0 { // At a cluster's first scrape, the labels need not wait behind other requests' for a commit.
-		c.answer(h.encodeReply(c), nil)
+		h.finish(c, h.encodeReply(c), nil)
 		return
 	}
 	for i := range c.frame {
@@ -221,7 +223,7 @@ func (h *Host) submit(calls []*call) {
 		}
 	})
 	for i := 0; !open && i < len(calls); i++ {
-		calls[i].answer(nil, fault.Refused("node %s is stopping", h.cfg.ID))
+		h.finish(calls[i], nil, fault.Refused("node %s is stopping", h.cfg.ID))
 	}
 }
 
@@ -313,6 +315,9 @@ func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte, hasExe
 	case logFull:
 		w.cause = h.causeLogFull()
 	default:
+		if w.cause = h.vetGrowth(w.call, e); w.cause != "" {
+			break
+		}
 		w.describes = outline.HasMetadata
 		data = h.vetDefines(e, w, outline)
 	}

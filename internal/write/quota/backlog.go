@@ -56,9 +56,12 @@ func (t *timeline) reaches(enough int64) int64 {
 	return t.enoughAt
 }
 
+// ignoresLate reports whether the node has so much room that late series are not worth finding.
+func (l *Ledger) ignoresLate() bool { return l.total.Resident < l.limit/2 }
+
 // NoteLate takes what a shard tells its store.Counter. It holds until the second EndReview from now.
 func (l *Ledger) NoteLate(late []store.Late, now time.Time) {
-	if l.total.Resident < l.limit/2 {
+	if l.ignoresLate() {
 		return
 	}
 	earliest := now.Add(-batch.HistoryAge - timeGrain*time.Millisecond).UnixMilli()
@@ -76,7 +79,13 @@ func (l *Ledger) NoteLate(late []store.Late, now time.Time) {
 }
 
 // EndReview says that every shard has told of all its late series since the last call.
-func (l *Ledger) EndReview() { l.backlogs = [2]backlog{{}, l.backlogs[0]} }
+func (l *Ledger) EndReview() {
+	l.backlogs = [2]backlog{{}, l.backlogs[0]}
+	l.reviews++
+}
+
+// knowsLate reports whether a whole review has passed since late series were last ignored. A backlog can fill a node in less.
+func (l *Ledger) knowsLate() bool { return l.reviews >= 2 }
 
 func (a Ask) isBehind(now time.Time) bool { return a.Span.Oldest < now.Add(-behindAfter).UnixMilli() }
 
@@ -90,10 +99,13 @@ func (l *Ledger) totalFor(measure int, ask Ask, now time.Time) int64 {
 }
 
 // mayWait reports whether series of the same job or metric take room that they would have given up by the time of a new
-// series' first sample.
+// series' first sample. In doubt a series waits, since one that is refused is lost.
 func (l *Ledger) mayWait(measure int, ask Ask, now time.Time) bool {
 	if measure == counted && !ask.isBehind(now) { // Those series take no room from it.
 		return false
+	}
+	if ask.isBehind(now) && !l.knowsLate() {
+		return true
 	}
 	for _, b := range l.backlogs {
 		for _, family := range [...]key{jobOf(ask.Group), metricOf(ask.Group)} {

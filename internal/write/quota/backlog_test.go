@@ -181,3 +181,22 @@ func TestARunawayWaitsForNoOtherJobThatStaysBehind(t *testing.T) {
 		}
 	})
 }
+
+// Runs of 10 s take three quarters of the limit in five minutes. An hour of them comes before the first review.
+func TestABacklogThatFillsTheNodeBetweenTwoReviewsWaits(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		const perRun = limit * 3 / 4 / 30
+		n.culls = true
+		waits := 0
+		for run, at := 0, time.Now().Add(-time.Hour); run < 200; run, at = run+1, at.Add(10*time.Second) {
+			r := request{src: of("ci", "work"), from: run * perRun, to: (run + 1) * perRun, times: []time.Time{at}}
+			for causes := n.write(r); len(causes) > 0; causes = n.write(r) {
+				require.Zero(t, causes[batch.SeriesLimit], "run %d", run)
+				waits++
+				require.Less(t, waits, 1000, "the backlog never goes on")
+				n.pass(store.PackedEvery)
+			}
+		}
+		require.Positive(t, waits)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -55,15 +56,47 @@ func (l *Ledger) judgeCeiling(ask Ask, g *group, now time.Time) batch.Cause {
 	return c.Large
 }
 
-// Append encodes a node's message to the primaries of its shards.
-func (c Ceiling) Append(dst []byte, node string) []byte {
-	dst = wire.AppendString(dst, node)
-	dst = binary.AppendUvarint(dst, uint64(c.Large))
-	return binary.AppendUvarint(dst, uint64(c.Small))
+// judgeStream is for a new stream of a live series. It has no weight, so only the ceiling stops it.
+func (l *Ledger) judgeStream(ask Ask, g *group, now time.Time) batch.Cause {
+	c := l.Ceiling(ask.Weight).Or(ask.Backups)
+	cause := c.Large
+	if g.Resident <= l.limit/notedPart {
+		cause = c.Small
+	}
+	switch {
+	case cause == 0:
+		return 0
+	case ask.Need == store.NeedsSpareStream || ask.Span.Historical(now):
+		return batch.Crowded
+	case l.total.Counted > l.limit: // No room will come, and its sender's other samples would wait behind it for good.
+		return batch.SeriesLimit
+	}
+	return cause
 }
 
-// ReadCeiling decodes what Append has encoded.
-func ReadCeiling(message []byte) (node string, _ Ceiling, _ error) {
+// Fullness is what a node tells the primaries of its shards. It is zero while there is room.
+type Fullness struct {
+	Ceiling  Ceiling
+	Shortage Shortage
+}
+
+// Or returns the stricter of two answers.
+func (f Fullness) Or(other Fullness) Fullness {
+	return Fullness{f.Ceiling.Or(other.Ceiling), max(f.Shortage, other.Shortage)}
+}
+
+const shortageField = wire.Optional + 1310
+
+// Append encodes a node's message.
+func (f Fullness) Append(dst []byte, node string) []byte {
+	dst = wire.AppendString(dst, node)
+	dst = binary.AppendUvarint(dst, uint64(f.Ceiling.Large))
+	dst = binary.AppendUvarint(dst, uint64(f.Ceiling.Small))
+	return shortageField.AppendUint(dst, uint64(f.Shortage))
+}
+
+// ReadFullness decodes what Append has encoded.
+func ReadFullness(message []byte) (node string, f Fullness, _ error) {
 	r := wire.NewReader(message)
 	readCause := func() batch.Cause {
 		n := r.Uvarint()
@@ -73,7 +106,13 @@ func ReadCeiling(message []byte) (node string, _ Ceiling, _ error) {
 		return batch.Cause(n)
 	}
 	node = r.String()
-	c := Ceiling{Large: readCause(), Small: readCause()}
-	r.SkipFields()
-	return node, c, r.Err()
+	f.Ceiling = Ceiling{Large: readCause(), Small: readCause()}
+	for field := range r.Fields() {
+		if field == shortageField {
+			f.Shortage = Shortage(min(r.Uvarint(), uint64(ShortForAll)))
+		} else {
+			r.Skip(field)
+		}
+	}
+	return node, f, r.Err()
 }

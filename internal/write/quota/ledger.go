@@ -55,6 +55,7 @@ type Ledger struct {
 	refusals map[key]refusal
 	untold   untold
 	backlogs [2]backlog // since the last review ended, and of the period before
+	reviews  int        // that have ended since ignoresLate was last true
 	visits   int64      // of groups, which tests count
 }
 
@@ -80,6 +81,9 @@ func (l *Ledger) Room() Room { return l.room }
 func (l *Ledger) SetRoom(room Room) {
 	l.room = room
 	l.limit = room.Counted
+	if l.ignoresLate() {
+		l.reviews = 0
+	}
 	for m := range measures {
 		l.followTotal(m)
 	}
@@ -159,6 +163,9 @@ func (l *Ledger) add(g *group, c store.Change, isInherited bool, now time.Time) 
 	wasEmpty := g.Count == store.Count{}
 	g.Count = g.Plus(c.Count, 1)
 	l.total = l.total.Plus(c.Count, 1)
+	if l.ignoresLate() {
+		l.reviews = 0
+	}
 	l.addToTenant(c)
 	if isInherited {
 		g.inherit(c.Count)
@@ -197,6 +204,7 @@ type Ask struct {
 	Group  store.Group
 	Weight int64
 	Span   batch.Span
+	Need   store.Need // any but the two of streams stands for store.NeedsSeries
 	// Backups is the strictest answer of the other nodes that would store the series.
 	Backups Ceiling
 }
@@ -209,6 +217,10 @@ func (l *Ledger) Admit(asks []Ask, now time.Time) (causes []batch.Cause, reserve
 	causes = make([]batch.Cause, len(asks))
 	for i, ask := range asks {
 		g := l.visit(ask.Group, now)
+		if ask.Need == store.NeedsStream || ask.Need == store.NeedsSpareStream {
+			causes[i] = l.judgeStream(ask, g, now)
+			continue
+		}
 		c := store.Change{Group: ask.Group, Count: store.Count{Resident: ask.Weight}}
 		if ask.Span.Historical(now) {
 			causes[i] = l.judgeHistory(ask)

@@ -14,6 +14,8 @@ type Room struct {
 	Counted  int64 // the series limit
 	Resident int64 // the same with ended series included
 	Most     int64 // the ceiling, which neither rollouts nor the reserve may pass
+
+	Bytes int64 // that Counted stands for, or 0 if the limit is fixed
 }
 
 // FixedRoom is the Room of a node whose memory is not measured.
@@ -29,8 +31,11 @@ const (
 	mostPercent = 75
 	// The shares above leave checkpointPercent for a checkpoint, which takes about as much as its shard. A larger shard lowers them.
 	checkpointPercent = 5
-	// Above tightPercent, a node frees what it can.
+	// Above tightPercent, a node collects its garbage often.
 	tightPercent = 68
+
+	// As in package memory, a smaller node goes by this size.
+	smallestNode = 128 << 20
 )
 
 // excused returns the bytes of the heap that are not held against series. An idle node has about 16 MiB, so one of 32 MiB would
@@ -59,7 +64,7 @@ type Memory struct {
 // Collected takes the heap that a collection has found live, less what summaries and queries had.
 func (m *Memory) Collected(heap int64, now time.Time) {
 	copy(m.others[1:], m.others[:])
-	m.others[0] = max(heap-m.Series.Bytes-m.Flushable-m.excused(), 0)
+	m.others[0] = max(heap-m.Counted()-m.excused(), 0)
 	if now.Sub(m.periodBegan) >= settlePeriod {
 		m.periodBegan = now
 		copy(m.settled[1:], m.settled[:])
@@ -68,11 +73,20 @@ func (m *Memory) Collected(heap int64, now time.Time) {
 	m.settled[0] = min(m.settled[0], m.others[0])
 }
 
+// Counted returns the bytes that the shards' series and samples take now.
+func (m *Memory) Counted() int64 { return m.seriesAtRest() + m.Flushable }
+
+// seriesAtRest returns what the series take just after a checkpoint.
+func (m *Memory) seriesAtRest() int64 { return m.Series.Bytes - m.Series.ChunkBytes }
+
+// checkpointBytes returns what the largest shard's checkpoint takes beyond checkpointPercent.
+func (m *Memory) checkpointBytes() int64 { return max(m.LargestShard-m.share(checkpointPercent), 0) }
+
 // Held returns the bytes that summaries and queries cannot have.
-func (m *Memory) Held() int64 { return m.Series.Bytes + m.Flushable + m.others[0] }
+func (m *Memory) Held() int64 { return m.Counted() + m.others[0] }
 
 // Lasting is Held with the least that the last collections have found beside the series.
-func (m *Memory) Lasting() int64 { return m.Series.Bytes + m.Flushable + slices.Min(m.others[:]) }
+func (m *Memory) Lasting() int64 { return m.Counted() + slices.Min(m.others[:]) }
 
 // IsTight reports whether the node is close to its ceiling.
 func (m *Memory) IsTight() bool { return m.Held() > m.share(tightPercent) }
@@ -88,12 +102,16 @@ func (m *Memory) Room() Room {
 	fit := func(bytes int64) int64 { return max(m.Series.Weight+int64(float64(bytes-m.Series.Bytes)/perSeries), 1) }
 
 	// A series that is refused at a limit is lost, so one collection in the middle of a large merge must not lower those.
-	checkpoint := max(m.LargestShard-m.share(checkpointPercent), 0)
+	checkpoint := m.checkpointBytes()
 	resident := m.share(residentPercent) - checkpoint - slices.Min(m.others[:])
 	settled := m.share(residentPercent) - checkpoint - slices.Min(m.settled[:])
+	counted := min(m.share(countedPercent), settled/4*3)
+	// Samples give way to series, down to the part that they are sure of.
+	samples := min(max(m.Flushable-m.Series.ChunkBytes, 0), m.leastForSamples()/2)
 	return Room{
-		Counted:  fit(min(m.share(countedPercent), settled/4*3)),
+		Counted:  fit(counted),
 		Resident: fit(resident),
-		Most:     fit(m.share(mostPercent) - checkpoint - m.others[0] - m.Flushable),
+		Most:     fit(m.share(mostPercent) - checkpoint - m.others[0] - samples),
+		Bytes:    counted,
 	}
 }

@@ -142,14 +142,14 @@ func TestOneTenantsChurnCostsAnotherNoSeries(t *testing.T) {
 	}
 }
 
-func FuzzReadCeiling(f *testing.F) {
-	f.Add(Ceiling{Large: batch.SeriesLimit, Small: batch.Crowded}.Append(nil, "node-1"))
+func FuzzReadFullness(f *testing.F) {
+	f.Add(Fullness{Ceiling{Large: batch.SeriesLimit, Small: batch.Crowded}, ShortForLate}.Append(nil, "node-1"))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		node, c, err := ReadCeiling(message)
+		node, c, err := ReadFullness(message)
 		if err != nil {
 			return
 		}
-		again, same, err := ReadCeiling(c.Append(nil, node))
+		again, same, err := ReadFullness(c.Append(nil, node))
 		require.NoError(t, err)
 		require.Equal(t, node, again)
 		require.Equal(t, c, same)
