@@ -35,11 +35,7 @@ func (s *Server) lookup(p *params) (l engine.Lookup, matchErr error) {
 		if err := checkLength(text); err != nil {
 			return l, err
 		}
-		text = pattern.Factor(text)
-		if err := patterns.AddMatchers(text); err != nil {
-			return l, err
-		}
-		ms, err := s.parser.ParseMetricSelector(text)
+		ms, err := patterns.ParseSelector(s.parser, text)
 		if err != nil {
 			return l, err
 		}

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/s2"
@@ -107,7 +106,7 @@ func negotiateRead(accepted []prompb.ReadRequest_ResponseType) (func(context.Con
 	return nil, fault.Invalid("accept the response type SAMPLES or STREAMED_XOR_CHUNKS")
 }
 
-// readQueries writes each query as a selector, so that it gets the checks and limits of any other.
+// readQueries gives each query's matchers the checks and limits of any other selector.
 func (s *Server) readQueries(queries []*prompb.Query, everyReplica bool) (lookups []engine.Lookup, listed running.Query, _ error) {
 	if len(queries) > maxSelectors {
 		return nil, listed, fault.Invalid("more than %d queries", maxSelectors)
@@ -115,17 +114,11 @@ func (s *Server) readQueries(queries []*prompb.Query, everyReplica bool) (lookup
 	var patterns pattern.Tally
 	var texts []string
 	for _, q := range queries {
-		text, err := selectorText(q.Matchers)
+		ms, err := matchersOf(q, &patterns)
 		if err != nil {
 			return nil, listed, err
 		}
-		if err := patterns.AddMatchers(text); err != nil {
-			return nil, listed, err
-		}
-		ms, err := s.parser.ParseMetricSelector(text)
-		if err != nil {
-			return nil, listed, err
-		}
+		texts = append(texts, pattern.SelectorText(ms))
 		if everyReplica {
 			ms = append(ms, batch.EveryReplica())
 		}
@@ -136,28 +129,35 @@ func (s *Server) readQueries(queries []*prompb.Query, everyReplica bool) (lookup
 			l.End = h.EndMs
 		}
 		lookups = append(lookups, l)
-		texts = append(texts, text)
 	}
 	listed.Text = strings.Join(texts, " or ")
 	return lookups, listed, nil
 }
 
-func selectorText(matchers []*prompb.LabelMatcher) (string, error) {
-	if len(matchers) == 0 {
-		return "", errors.New("a query needs at least one matcher")
+func matchersOf(q *prompb.Query, patterns *pattern.Tally) ([]*labels.Matcher, error) {
+	if len(q.Matchers) == 0 {
+		return nil, errors.New("a query needs at least one matcher")
 	}
-	operators := map[prompb.LabelMatcher_Type]string{
-		prompb.LabelMatcher_EQ: "=", prompb.LabelMatcher_NEQ: "!=", prompb.LabelMatcher_RE: "=~", prompb.LabelMatcher_NRE: "!~",
+	kinds := map[prompb.LabelMatcher_Type]labels.MatchType{
+		prompb.LabelMatcher_EQ: labels.MatchEqual, prompb.LabelMatcher_NEQ: labels.MatchNotEqual,
+		prompb.LabelMatcher_RE: labels.MatchRegexp, prompb.LabelMatcher_NRE: labels.MatchNotRegexp,
 	}
-	terms := make([]string, len(matchers))
-	for i, m := range matchers {
-		operator, known := operators[m.Type]
+	ms := make([]*labels.Matcher, len(q.Matchers))
+	for i, m := range q.Matchers {
+		kind, known := kinds[m.Type]
 		if !known {
-			return "", errors.New("invalid matcher type")
+			return nil, errors.New("invalid matcher type")
 		}
-		terms[i] = strconv.Quote(m.Name) + operator + strconv.Quote(m.Value)
+		value := m.Value
+		if pattern.IsRegexp(kind) {
+			value = pattern.FactorExpression(value)
+		}
+		var err error
+		if ms[i], err = patterns.NewMatcher(kind, m.Name, value); err != nil {
+			return nil, err
+		}
 	}
-	return "{" + strings.Join(terms, ",") + "}", nil
+	return ms, nil
 }
 
 // encodeInParts spreads a page over idle cores.

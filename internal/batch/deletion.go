@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -56,11 +57,14 @@ type Deletion struct {
 	// AlsoFormer reaches the series that other shards answer for by the Pins, but that this one has yet to give up: a source's before
 	// its Release, and a keeper's.
 	AlsoFormer bool
+	// AsPrometheus needs level.Repaired. Without it, a decoded deletion's regular expressions select what they do in release 0.6.0.
+	AsPrometheus bool
 }
 
 const (
-	sectionOnlyKept   wire.Field = 80
-	sectionAlsoFormer wire.Field = 175
+	sectionOnlyKept     wire.Field = 80
+	sectionAlsoFormer   wire.Field = 175
+	sectionAsPrometheus wire.Field = 350
 )
 
 // Predated returns the entries that repeat d on a shard that has gone back in a loss, for the series that had left it by the time of d.
@@ -71,7 +75,7 @@ func (d *Deletion) Predated(shard cluster.ShardID, moves widen.State, dir cluste
 		if !isFormer && !widen.IsInForce(dir, pin) {
 			continue
 		}
-		part := Deletion{MinT: d.MinT, MaxT: d.MaxT, OnlyKept: !moves.Predates(shard, dir.Layout(), pin)}
+		part := Deletion{MinT: d.MinT, MaxT: d.MaxT, AsPrometheus: d.AsPrometheus, OnlyKept: !moves.Predates(shard, dir.Layout(), pin)}
 		if !pin.Member || (part.OnlyKept && !moves.KeptPredate(pin)) {
 			continue
 		}
@@ -97,7 +101,23 @@ func (d *Deletion) Append(dst []byte) []byte {
 	if d.AlsoFormer {
 		dst = sectionAlsoFormer.AppendBool(dst, true)
 	}
+	if d.AsPrometheus {
+		dst = sectionAsPrometheus.AppendBool(dst, true)
+	}
 	return dst
+}
+
+// settle follows the reading of all the entry's sections.
+func (d *Deletion) settle(pins []widen.Pin) {
+	d.Pins = pins
+	if d.AsPrometheus {
+		return
+	}
+	for _, ms := range d.Selectors {
+		for i, m := range ms {
+			ms[i] = pattern.AsEarlier(m)
+		}
+	}
 }
 
 // Removes reports whether entry, which has been checked, is a deletion with selectors.

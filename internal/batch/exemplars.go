@@ -87,6 +87,11 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 			if b != nil && b.Deletion != nil {
 				b.Deletion.AlsoFormer = alsoFormer
 			}
+		case f == sectionAsPrometheus:
+			asPrometheus := r.Bool()
+			if b != nil && b.Deletion != nil {
+				b.Deletion.AsPrometheus = asPrometheus
+			}
 		case f != sectionExemplars:
 			r.Skip(f)
 		case b == nil:
@@ -98,7 +103,7 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 		}
 	}
 	if b != nil && b.Deletion != nil {
-		b.Deletion.Pins = b.Pins
+		b.Deletion.settle(b.Pins)
 	}
 	return hasExemplars
 }

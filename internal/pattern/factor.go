@@ -6,25 +6,25 @@ import (
 	"unicode/utf8"
 )
 
-// An expression with no more than so many wide classes and bytes compiles soon enough to stay as its author wrote it.
+// An expression with no more than so many wide classes and bytes is quick enough to stay as its author wrote it.
 const fewClasses, shortList = 8, 4096
 
-// Factor returns a query or a selector that means the same, has every token in the same place, and is quicker to compile. It is for
+// Factor returns a query or a selector that means the same, has every token in the same place, and is quicker to run. It is for
 // the matchers that a dashboard's variable fills with hundreds of choices.
 //
-// Choices that end alike share that end, since Prometheus takes milliseconds for each wide class: a-[^-]+|b-[^-]+ becomes
-// (?:a-|b-)[^-]+. A list of values loses its brackets, without which Prometheus compiles no program for it.
+// Choices that end alike share that end, so that they do not count as Slow: a-[^-]+|b-[^-]+ becomes (?:a-|b-)[^-]+. A list of
+// values loses its brackets. Plans and blocked queries store the results, so they must stay the same from release to release.
 func Factor(text string) string {
 	if len(text) <= shortList && wideClasses(text) <= fewClasses {
 		return text
 	}
 	factored := []byte(text)
-	for token, expr := range matcherExpressions(text) {
-		quicker := FactorExpression(expr)
-		if quicker == expr {
+	for token := range matcherExpressions(text) {
+		quicker := FactorExpression(token.expr)
+		if quicker == token.expr {
 			continue
 		}
-		if quoted := strconv.Quote(quicker); len(quoted) < len(token.Val) {
+		if quoted := Escape(strconv.Quote(quicker)); len(quoted) < len(token.Val) {
 			copy(factored[token.Pos:], quoted+strings.Repeat(" ", len(token.Val)-len(quoted)))
 		}
 	}
@@ -34,13 +34,17 @@ func Factor(text string) string {
 // FactorExpression returns what Factor puts in the place of one regular expression, if that fits in its quotes.
 func FactorExpression(expr string) string {
 	switch {
-	case len(expr) > shortList && expr[0] == '(' && isList(expr):
+	case len(expr) > shortList && expr[0] == '(' && isList(expr) && isPlainList(expr[1:len(expr)-1]):
 		return expr[1 : len(expr)-1]
 	case wideClasses(expr) > fewClasses:
-		return factor(expr)
+		if factored := factor(expr); factored != expr && keepsCases(expr) && keepsCases(factored) {
+			return factored
+		}
 	}
 	return expr
 }
+
+func isPlainList(expr string) bool { return literalLength(expr, true) == len(expr) }
 
 func factor(expr string) string {
 	choices, ok := choicesOf(expr)
@@ -125,7 +129,7 @@ func literalHead(choice string) (n int) {
 		switch {
 		case strings.Contains("*+?{", choice[n:n+1]):
 			return previous
-		case !isList(choice[n : n+size]):
+		case !isPlainList(choice[n : n+size]):
 			return n
 		}
 		previous = n

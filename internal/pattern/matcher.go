@@ -1,116 +1,186 @@
 package pattern
 
 import (
-	"regexp/syntax"
-	"runtime"
+	"cmp"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
-	"unicode"
-	"weak"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-type matcherText struct {
-	kind        labels.MatchType
-	name, value string
+// promptCompile is the most steps that are compiled wherever they are needed. They take about a millisecond.
+const promptCompile = 4096
+
+// A handle is one matcher's way to its expression. It holds on to the program only once that matcher has needed it, so a plan
+// keeps none alive.
+type handle struct {
+	source
+	held atomic.Pointer[expression] // is compiled
+
+	surveying sync.Once
+	surveyed  survey
+	costing   sync.Once
+	cost      Cost
 }
 
-// compiled maps a matcherText to a weak pointer. Like package unique, it holds only what is in use elsewhere.
-var compiled sync.Map
+// Matches implements labels.StringMatcher.
+func (h *handle) Matches(value string) bool {
+	if e := h.held.Load(); e != nil {
+		return e.matches(value)
+	}
+	if value == "" && h.effort() > promptCompile {
+		return h.survey().matchesEmpty
+	}
+	return h.compiled().matches(value)
+}
 
-// NewMatcher is labels.NewMatcher, but quicker. The caller must not change the result, since equal regular expressions share one:
-// each takes kilobytes and tens of microseconds, and thousands of queries repeat a few.
+func (h *handle) compiled() *expression {
+	e := h.held.Load()
+	if e == nil {
+		e = expressionOf(h.source)
+		e.compiling.Do(e.compile)
+		h.held.Store(e)
+	}
+	return e
+}
+
+func (h *handle) survey() *survey {
+	h.surveying.Do(func() { h.surveyed = expressionOf(h.source).survey() })
+	return &h.surveyed
+}
+
+// effort returns the steps that are left to compile. It parses only a short expression.
+func (h *handle) effort() int {
+	if h.held.Load() != nil {
+		return 0
+	}
+	if e := knownExpression(h.source); e != nil && e.isCompiled.Load() {
+		h.held.Store(e)
+		return 0
+	}
+	if h.isList() {
+		return 0
+	}
+	steps := len(h.text) + classEffort(h.text)
+	if h.isEarlier {
+		steps += wideClasses(h.text) * classSteps
+	}
+	if steps <= promptCompile && expands(h.text) {
+		steps = max(steps, h.survey().Steps)
+	}
+	return steps
+}
+
+// Defer returns a matcher whose expression is neither checked nor compiled until it is needed. Decoders use it. Whoever may hold
+// a lock when it matches calls Compile first. An expression that Compile refuses matches nothing.
+//
+// Its SetMatches knows only lists, and its Prefix nothing. OutlineOf knows both.
+func Defer(kind labels.MatchType, name, value string) *labels.Matcher {
+	if !IsRegexp(kind) {
+		return &labels.Matcher{Type: kind, Name: name, Value: value}
+	}
+	return (&handle{source: source{text: value}}).matcher(kind, name)
+}
+
+func (h *handle) matcher(kind labels.MatchType, name string) *labels.Matcher {
+	if e := h.held.Load(); e != nil {
+		return graft(labels.Matcher{Type: kind, Name: name, Value: e.text}, h, e.matches, e.set, e.prefix)
+	}
+	var set []string
+	if strings.Count(h.text, "|") < maxSet && h.isList() {
+		set = setOf(valuesOf(h.text))
+	}
+	return graft(labels.Matcher{Type: kind, Name: name, Value: h.text}, h, h.Matches, set, "")
+}
+
+// NewMatcher is labels.NewMatcher, except that it defers an expression that is costly to compile.
 func NewMatcher(kind labels.MatchType, name, value string) (*labels.Matcher, error) {
+	return new(Tally).NewMatcher(kind, name, value)
+}
+
+// NewMatcher also counts the expression, as Add does. It defers all once it has compiled a few kilobytes.
+func (t *Tally) NewMatcher(kind labels.MatchType, name, value string) (*labels.Matcher, error) {
 	if !IsRegexp(kind) {
 		return labels.NewMatcher(kind, name, value)
 	}
-	text := matcherText{kind, name, value}
-	if known, ok := compiled.Load(text); ok {
-		if m := known.(weak.Pointer[labels.Matcher]).Value(); m != nil {
-			return m, nil
-		}
-	}
-	m, err := compile(text)
-	if err != nil {
+	if err := t.Add(value); err != nil {
 		return nil, err
 	}
-	ref := weak.Make(m)
-	compiled.Store(text, ref)
-	runtime.AddCleanup(m, func(text matcherText) { compiled.CompareAndDelete(text, ref) }, text)
-	return m, nil
+	h := &handle{source: source{text: value}}
+	isList := h.isList()
+	if !isList {
+		t.compiled += len(value) + classEffort(value)
+	}
+	if !isList && (t.compiled > promptCompile || h.effort() > promptCompile) {
+		if err := h.survey().err; err != nil {
+			return nil, err
+		}
+	} else if err := h.compiled().err; err != nil {
+		return nil, err
+	}
+	return h.matcher(kind, name), nil
 }
 
-func compile(text matcherText) (*labels.Matcher, error) {
-	if quick, ok := withQuickClasses(text.value); ok {
-		if m, err := labels.NewMatcher(text.kind, text.name, quick); err == nil {
-			m.Value = text.value
-			return m, nil
+// OneOf returns the matcher that accepts only some values, of which there must be one at least.
+func OneOf(name string, values []string) (*labels.Matcher, error) {
+	quoted := make([]string, len(values))
+	for i, value := range values {
+		quoted[i] = regexp.QuoteMeta(value)
+	}
+	return NewMatcher(labels.MatchRegexp, name, strings.Join(quoted, "|"))
+}
+
+// IsCostly reports whether what is left to compile of some matchers takes more than about a millisecond.
+func IsCostly(selectors ...[]*labels.Matcher) bool {
+	steps := 0
+	for _, ms := range selectors {
+		for _, m := range ms {
+			if h := handleOf(m); h != nil {
+				steps += h.effort()
+			}
+			if steps > promptCompile {
+				return true
+			}
 		}
 	}
-	return labels.NewMatcher(text.kind, text.name, text.value)
+	return false
 }
 
-// withQuickClasses returns an expression that means the same, and that Prometheus compiles in microseconds.
-//
-// Prometheus prints an expression before it compiles it. To print a class, Go looks for a letter of which the class has only one
-// case, and for [^-] that search passes 125,000 runes in 2 to 3 ms. So [^-] becomes (?:[^-A]|A{1}), where it ends at the first
-// letter. The {1} keeps the parser from joining the two again.
-//
-// A match then takes up to twice as long. So an expression is left alone unless its prefixes spare it most values.
-func withQuickClasses(expr string) (quick string, ok bool) {
-	if wideClasses(expr) == 0 {
-		return "", false
-	}
-	re, err := syntax.Parse(expr, syntax.Perl|syntax.DotNL)
-	if err != nil || shortest(beginningsOf(re)) == nil || !splitClasses(re) {
-		return "", false
-	}
-	return re.String(), true
+// IsCompiled reports whether nothing is left to compile of some matchers.
+func IsCompiled(ms []*labels.Matcher) bool {
+	return !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return handleOf(m) != nil && handleOf(m).effort() > 0 })
 }
 
-// splitClasses takes a letter out of each wide class in re, and reports whether there was one.
-func splitClasses(re *syntax.Regexp) (changed bool) {
-	for _, sub := range re.Sub {
-		changed = splitClasses(sub) || changed
-	}
-	if re.Op != syntax.OpCharClass {
-		return changed
-	}
-	letter, rest, ok := cutLetter(re.Rune)
-	if !ok {
-		return false
-	}
-	once := &syntax.Regexp{Op: syntax.OpRepeat, Min: 1, Max: 1, Sub: []*syntax.Regexp{{Op: syntax.OpLiteral, Rune: []rune{letter}}}}
-	*re = syntax.Regexp{Op: syntax.OpAlternate, Sub: []*syntax.Regexp{{Op: syntax.OpCharClass, Rune: rest}, once}}
-	return true
-}
-
-// cutLetter returns the first letter of a wide class that has another case, and the ranges without it.
-func cutLetter(ranges []rune) (letter rune, rest []rune, ok bool) {
-	const narrow, lastSought = 1 << 10, 0x500 // That is past Latin, Greek and Cyrillic.
-	runes := 0
-	for i := 0; i < len(ranges); i += 2 {
-		runes += int(ranges[i+1]-ranges[i]) + 1
-	}
-	if runes < narrow {
-		return 0, nil, false
-	}
-	for i := 0; i < len(ranges); i += 2 {
-		lo, hi := ranges[i], ranges[i+1]
-		for r := lo; r <= min(hi, lastSought); r++ {
-			if unicode.SimpleFold(r) == r {
-				continue
-			}
-			rest = slices.Clone(ranges[:i])
-			if lo < r {
-				rest = append(rest, lo, r-1)
-			}
-			if r < hi {
-				rest = append(rest, r+1, hi)
-			}
-			return r, append(rest, ranges[i+2:]...), true
+// Check fails if one of some matchers is invalid, or they are over MaxExcess together. It compiles nothing.
+func Check(ms []*labels.Matcher) error {
+	var t Tally
+	for _, m := range ms {
+		if !IsRegexp(m.Type) {
+			continue
+		}
+		s := adopt(m).survey()
+		if err := cmp.Or(s.err, t.add(s.excess)); err != nil {
+			return err
 		}
 	}
-	return 0, nil, false
+	return nil
+}
+
+// Compile compiles the expressions of some matchers, unless that has been done, or it is Check that fails. It waits for whoever
+// is compiling one, and cannot be interrupted.
+func Compile(ms ...*labels.Matcher) error {
+	if IsCostly(ms) {
+		if err := Check(ms); err != nil {
+			return err
+		}
+	}
+	for _, m := range ms {
+		if h := handleOf(m); h != nil && h.compiled().err != nil {
+			return h.compiled().err
+		}
+	}
+	return nil
 }

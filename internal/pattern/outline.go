@@ -23,79 +23,87 @@ type Outline struct {
 	// Prefixes has a beginning of each value that an expression such as (web|api)-.* matches. They are sorted, and none begins
 	// with another. It is nil if a value may begin with anything.
 	Prefixes []string
+	// Prefix is a beginning of them all, or empty.
+	Prefix string
 }
 
-// outlines maps a weak pointer to a matcher to its *Outline. One query meets up to a thousand shards, and to split and sort
-// a list of 10,000 pods takes milliseconds.
-var outlines sync.Map
-
-// OutlineOf returns the outline of any matcher.
+// OutlineOf returns the outline of any matcher. It compiles the expression if need be.
 func OutlineOf(m *labels.Matcher) *Outline {
 	if !IsRegexp(m.Type) {
 		return &Outline{Negated: m.Type == labels.MatchNotEqual, Listed: true, Values: []string{m.Value}}
 	}
-	key := weak.Make(m)
-	if known, ok := outlines.Load(key); ok {
-		return known.(*Outline)
+	both := adopt(m).compiled().outline()
+	if m.Type == labels.MatchRegexp {
+		return &both[0]
 	}
-	o := newOutline(m)
-	if _, raced := outlines.LoadOrStore(key, o); !raced {
-		runtime.AddCleanup(m, func(key weak.Pointer[labels.Matcher]) { outlines.Delete(key) }, key)
-	}
-	return o
+	return &both[1]
 }
 
-func newOutline(m *labels.Matcher) *Outline {
-	o := &Outline{Negated: m.Type == labels.MatchNotRegexp, Listed: true, Values: m.SetMatches()}
+// adopted maps a weak pointer to a matcher that was made elsewhere to a *handle.
+var adopted sync.Map
+
+// adopt returns a handle for any matcher with a regular expression.
+func adopt(m *labels.Matcher) *handle {
+	if h := handleOf(m); h != nil {
+		return h
+	}
+	key := weak.Make(m)
+	known, isKnown := adopted.Load(key)
+	if !isKnown {
+		if known, isKnown = adopted.LoadOrStore(key, &handle{source: source{text: m.Value}}); !isKnown {
+			runtime.AddCleanup(m, func(key weak.Pointer[labels.Matcher]) { adopted.Delete(key) }, key)
+		}
+	}
+	return known.(*handle)
+}
+
+// outlines returns a function that gives an outline and its opposite, and works them out only once.
+func outlines(of func() Outline) func() *[2]Outline {
+	return sync.OnceValue(func() *[2]Outline {
+		o := of()
+		opposite := o
+		opposite.Negated = !o.Negated
+		return &[2]Outline{o, opposite}
+	})
+}
+
+// listOutline takes the values over.
+func listOutline(values []string) Outline {
+	slices.Sort(values)
+	return Outline{Listed: true, Values: slices.Compact(values)}
+}
+
+// outline is for an expression that is no list, given what Prometheus' matcher tells of it.
+func (s source) outline(set []string, prefix string) Outline {
 	switch {
-	case len(o.Values) > 0:
-	case m.Value == ".*":
-		o.Negated = !o.Negated
-	case m.Value == ".+":
-		o.Negated = !o.Negated
-		o.Values = []string{""}
-	case isList(m.Value) && !strings.ContainsRune(m.Value, utf8.RuneError): // In an expression, that rune matches any invalid byte.
-		o.Values = splitList(m.Value)
-	default:
-		o.Listed = false
-		o.Cost = Of(m.Value)
-		o.PerValue = max(o.PerValue, 1)
-		if re, err := syntax.Parse(m.Value, syntax.Perl|syntax.DotNL); err == nil {
+	case len(set) > 0:
+		return listOutline(slices.Clone(set))
+	case s.text == ".*":
+		return Outline{Listed: true, Negated: true}
+	case s.text == ".+":
+		return Outline{Listed: true, Negated: true, Values: []string{""}}
+	}
+	o := Outline{Cost: Of(s.text), Prefix: prefix}
+	o.PerValue = max(o.PerValue, 1)
+	if s.isEarlier || (!hasFoldFlag(s.text) && keepsCases(s.text)) {
+		if re, err := syntax.Parse(s.text, parseFlags); err == nil {
 			o.Prefixes = shortest(beginningsOf(re))
 		}
+	} else if prefix != "" {
+		o.Prefixes = []string{prefix}
 	}
-	slices.Sort(o.Values)
-	o.Values = slices.Compact(o.Values)
 	return o
 }
 
-// splitList returns the values of an expression for which isList is true. Prometheus lists no more than 256 of a choice in
-// brackets, which is how Grafana writes "All".
-func splitList(expr string) (values []string) {
-	if strings.HasPrefix(expr, "(") {
-		expr = expr[1 : len(expr)-1]
-	}
-	var value []byte
-	for i := 0; i < len(expr); i++ {
-		switch expr[i] {
-		case '|':
-			values = append(values, string(value))
-			value = value[:0]
-		case '\\':
-			i++
-			value = append(value, expr[i])
-		default:
-			value = append(value, expr[i])
-		}
-	}
-	return append(values, string(value))
+func (o *Outline) lists(value string) bool {
+	_, found := slices.BinarySearch(o.Values, value)
+	return found
 }
 
 // Matches is m.Matches for the matcher that o describes. It runs the expression only if the outline cannot tell.
 func (o *Outline) Matches(m *labels.Matcher, value string) bool {
 	if o.Listed {
-		_, found := slices.BinarySearch(o.Values, value)
-		return found != o.Negated
+		return o.lists(value) != o.Negated
 	}
 	if !o.HasPrefixOf(value) {
 		return o.Negated

@@ -1,10 +1,14 @@
-// Package pattern says what a regular expression will cost, without compiling it. A short one can compile to hundreds of
-// megabytes, or take milliseconds for each value.
+// Package pattern makes the matchers that have regular expressions, and says what those will cost. A short one can compile to
+// hundreds of megabytes, or take milliseconds for each value.
+//
+// Its matchers select what Prometheus' do. To make one takes time only in proportion to its text: a list of values is never
+// compiled, and a costly expression not until it is needed, and then once for all who have it. Package compiler does that ahead.
 package pattern
 
 import (
 	"regexp/syntax"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -13,11 +17,11 @@ import (
 
 const (
 	// MaxExcess bounds the steps that all the expressions of one request compile to, beyond one for each byte of their texts.
-	// So a list of values may be as long as a query, and counted repetition and wide classes are what is limited.
+	// So a list of values may be as long as a query, and counted repetition and costly classes are what is limited.
 	MaxExcess = 100_000
 	// stepBytes is the size of a compiled step, and runesPerStep how many ends of a class' ranges take as much.
 	stepBytes, runesPerStep = 40, 10
-	// classSteps is what a wide class counts as. One takes up to 3 ms to compile, since each of its runes is looked at.
+	// classSteps is what a class counts as if each rune that has another case is looked at, which takes up to 3 ms.
 	classSteps = 200
 	// An expression of up to shortText bytes is not worth parsing, unless it can expand.
 	shortText = 64
@@ -47,29 +51,33 @@ func OfMatcher(m *labels.Matcher) Cost {
 	if !IsRegexp(m.Type) {
 		return Cost{}
 	}
-	return Of(m.Value)
+	h := adopt(m)
+	h.costing.Do(func() {
+		if h.cost = roughly(m.Value); h.cost == (Cost{}) {
+			h.cost = h.survey().Cost
+		}
+	})
+	return h.cost
 }
 
 // Of returns the cost of an expression. That of an invalid one is left to its compiler to find.
 func Of(expr string) Cost {
-	if len(expr) <= shortText && !expands(expr) && !isList(expr) {
-		return Cost{len(expr), len(expr), len(expr)}
+	if cost := roughly(expr); cost != (Cost{}) {
+		return cost
 	}
 	return Parsed(expr)
 }
 
-// Parsed is Of, but slower and closer for a short expression.
-func Parsed(expr string) Cost {
-	if isList(expr) {
-		return Cost{Steps: len(expr)}
-	}
-	re, err := syntax.Parse(expr, syntax.Perl|syntax.DotNL)
-	if err != nil {
+// roughly returns the cost of an expression that is not worth parsing, and otherwise none.
+func roughly(expr string) Cost {
+	if len(expr) > shortText || expands(expr) || isList(expr) {
 		return Cost{}
 	}
-	c, _, _ := measure(re)
-	return c
+	return Cost{len(expr), len(expr), len(expr)}
 }
+
+// Parsed is Of, but slower and closer for a short expression.
+func Parsed(expr string) Cost { return source{text: expr}.examine().Cost }
 
 func expands(expr string) bool {
 	return strings.Contains(expr, "{") || strings.Contains(expr, `\p`) || strings.Contains(expr, `\P`)
@@ -91,25 +99,26 @@ func wideClasses(expr string) (n int) {
 	return n
 }
 
-// isList reports whether expr is a choice of literals, as Grafana writes a variable.
-func isList(expr string) bool {
-	if inner, ok := strings.CutPrefix(expr, "("); ok {
-		if expr, ok = strings.CutSuffix(inner, ")"); !ok {
-			return false
+// classEffort returns the steps that an expression's classes count as, beyond their text. It too goes by the text.
+func classEffort(expr string) int {
+	return (strings.Count(expr, `\p`)+strings.Count(expr, `\P`))*classSteps + foldEffort(expr)
+}
+
+// foldEffort is the part of classEffort for ranges under (?i), of which the parser looks at every rune.
+func foldEffort(expr string) int {
+	if !hasFoldFlag(expr) {
+		return 0
+	}
+	runes := 0
+	_, classes, _ := strings.Cut(expr, "[")
+	for _, after, found := strings.Cut(classes, "-"); found; _, after, found = strings.Cut(after, "-") {
+		if strings.HasPrefix(after, `\x{`) {
+			runes += lastFolded
+		} else if end, size := utf8.DecodeRuneInString(after); size > 1 {
+			runes += min(int(end), lastFolded)
 		}
 	}
-	for i := 0; i < len(expr); i++ {
-		switch expr[i] {
-		case '\\':
-			i++
-			if i == len(expr) || !strings.Contains(`\.+*?()|[]{}^$-/`, expr[i:i+1]) {
-				return false
-			}
-		case '.', '+', '*', '?', '(', ')', '[', ']', '{', '}', '^', '$':
-			return false
-		}
-	}
-	return true
+	return runes * classSteps / lastFolded
 }
 
 // varies is the length of what can match texts of different lengths.
@@ -181,36 +190,41 @@ func overlaps(literal []rune) (most int) {
 }
 
 // A Tally adds up the expressions of one request. The zero value has none.
-type Tally struct{ excess int }
+type Tally struct {
+	excess   int
+	compiled int // steps, by NewMatcher
+}
 
 // Add counts an expression. It returns an error of fault.KindLimit once they are over MaxExcess together.
 func (t *Tally) Add(expr string) error {
 	if isList(expr) {
 		return nil
 	}
-	t.excess += wideClasses(expr) * classSteps
-	if t.excess <= MaxExcess && expands(expr) {
-		t.excess += max(Of(expr).Steps-len(expr), 0)
+	steps := classEffort(expr)
+	if expands(expr) {
+		steps = max(steps, expressionOf(source{text: expr}).survey().excess)
 	}
-	if t.excess > MaxExcess {
-		return fault.Limit("repetitions and classes would add more than %d steps to the regular expressions; use smaller counts in {}, or fewer classes like [^x]", MaxExcess)
+	return t.add(steps)
+}
+
+func (t *Tally) add(steps int) error {
+	if t.excess += steps; t.excess > MaxExcess {
+		return fault.Limit(`repetitions and classes would add more than %d steps to the regular expressions; use smaller counts in {}, or fewer classes like \pL`, MaxExcess)
 	}
 	return nil
 }
 
-// Bytes estimates the memory of some compiled matchers.
+// Bytes estimates the memory that some matchers take once they are compiled.
 func Bytes(ms []*labels.Matcher) (bytes int) {
-	const perMatcher, perRegexp, perListed = 64, 1024, 96
+	const perMatcher, perRegexp = 64, 1024
 	for _, m := range ms {
 		bytes += perMatcher + len(m.Name) + len(m.Value)
 		switch {
 		case !IsRegexp(m.Type):
-		case !strings.ContainsAny(m.Value, `\.+*?()[]{}^$`): // Prometheus compiles no program for it.
-			bytes += perListed * (strings.Count(m.Value, "|") + 1)
-		case expands(m.Value):
-			bytes += perRegexp + stepBytes*Of(m.Value).Steps
-		default:
+		case roughly(m.Value) != Cost{}:
 			bytes += perRegexp + stepBytes*len(m.Value)
+		default:
+			bytes += adopt(m).survey().bytes
 		}
 	}
 	return bytes

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/pattern"
@@ -45,8 +46,19 @@ func TestWhatPeopleWriteIsNeitherSlowNorTooLarge(t *testing.T) {
 }
 
 func TestClassesThatAreSlowToCompileAreLimited(t *testing.T) {
-	for _, class := range []string{`[^/]`, `\S`, `\W`, `\pL`, `[[:^alpha:]]`, `(?i:[B-𞥂])`, `[ -\x{1e942}]`} {
+	for _, class := range []string{`\pL`, `(?i:[B-𞥂])`, `(?i)[ -\x{1e942}]`} {
 		require.NoError(t, new(pattern.Tally).Add(strings.Repeat(class, 100)), class)
 		require.Error(t, new(pattern.Tally).Add(strings.Repeat(class, 1000)), class)
+	}
+	require.Error(t, new(pattern.Tally).Add("(?i)"+strings.Repeat("[B-߿]", 100_000)))
+}
+
+func TestHundredsOfDifferentChoicesWithWideClassesAreAnswered(t *testing.T) {
+	for _, format := range []string{"svc%d-[^-]+-[^-]+", "[^-]+-svc%d-[^-]+", `(?i)Svc%d-\S+-\W?[[:^upper:]]`} {
+		ms, err := new(pattern.Tally).ParseSelector(parser.NewParser(parser.Options{}), "{pod=~`"+variable(format, 900)+"`}")
+		require.NoError(t, err, format)
+		require.NoError(t, pattern.Compile(ms...))
+		require.True(t, ms[0].Matches("svc7919-a-7") || ms[0].Matches("a-svc7919-b"), format)
+		require.False(t, ms[0].Matches("svc7918-a-7") || ms[0].Matches("a-svc7918-b"), format)
 	}
 }

@@ -8,35 +8,32 @@ import (
 	"github.com/prometheus/prometheus/util/strutil"
 )
 
-// AddMatchers adds the expressions of the matchers in a query or a selector. It must come before parsing, which compiles them.
-func (t *Tally) AddMatchers(text string) error {
-	for _, expr := range matcherExpressions(text) {
-		if err := t.Add(expr); err != nil {
-			return err
-		}
-	}
-	return nil
+// A written is the string that holds a matcher's regular expression.
+type written struct {
+	parser.Item
+	label string // as it is written
+	expr  string
 }
 
-// matcherExpressions gives the regular expression of each matcher in a text, with the string that holds it. It leaves a bad
-// string to the parser.
-func matcherExpressions(text string) iter.Seq2[parser.Item, string] {
-	return func(yield func(parser.Item, string) bool) {
+// matcherExpressions gives the regular expression of each matcher in a text. It leaves a bad string to the parser.
+func matcherExpressions(text string) iter.Seq[written] {
+	return func(yield func(written) bool) {
 		if !strings.Contains(text, "~") {
 			return
 		}
-		var item parser.Item
-		for lex, isNext := parser.Lex(text), false; item.Typ != parser.EOF && item.Typ != parser.ERROR; {
+		var label, operator, item parser.Item
+		for lex := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR; {
 			lex.NextItem(&item)
 			if item.Typ == parser.COMMENT {
 				continue
 			}
-			if isNext && item.Typ == parser.STRING {
-				if expr, err := strutil.Unquote(item.Val); err == nil && !yield(item, expr) {
+			if item.Typ == parser.STRING && (operator.Typ == parser.EQL_REGEX || operator.Typ == parser.NEQ_REGEX) {
+				if expr, err := strutil.Unquote(item.Val); err == nil && !yield(written{item, label.Val, expr}) {
 					return
 				}
 			}
-			isNext = item.Typ == parser.EQL_REGEX || item.Typ == parser.NEQ_REGEX
+			label = operator
+			operator = item
 		}
 	}
 }

@@ -2,8 +2,10 @@ package pattern
 
 import (
 	"context"
-	"regexp"
 	"strings"
+
+	"github.com/grafana/regexp"
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // promptSteps take a few milliseconds.
@@ -31,7 +33,7 @@ func (r *Replacer) Replace(ctx context.Context, text string) (value string, matc
 	if len(text)*r.perByte <= promptSteps {
 		groups = r.re.FindStringSubmatchIndex(text)
 	} else {
-		groups = r.re.FindReaderSubmatchIndex(runesUntil{ctx, strings.NewReader(text)})
+		groups = r.re.FindReaderSubmatchIndex(newPausingReader(text, r.perByte, ctx.Err))
 	}
 	if groups == nil {
 		return "", false
@@ -39,15 +41,40 @@ func (r *Replacer) Replace(ctx context.Context, text string) (value string, matc
 	return string(r.re.ExpandString(nil, r.template, text, groups)), true
 }
 
-// runesUntil ends a text early, once ctx has ended.
-type runesUntil struct {
-	ctx  context.Context
-	text *strings.Reader
+// MatchesWith is m.Matches, and calls pause now and then during a long match. An error from that ends it.
+func MatchesWith(m *labels.Matcher, value string, pause func() error) (bool, error) {
+	if !IsRegexp(m.Type) {
+		return m.Matches(value), nil
+	}
+	e := adopt(m).compiled()
+	perByte := e.outline()[0].PerByte
+	if e.program == nil || len(value)*perByte <= promptSteps {
+		return m.Matches(value), nil
+	}
+	text := newPausingReader(value, perByte, pause)
+	return e.program.MatchReader(text) == (m.Type == labels.MatchRegexp), text.err
 }
 
-func (r runesUntil) ReadRune() (rune, int, error) {
-	if err := r.ctx.Err(); err != nil {
-		return 0, 0, err
+// A pausingReader ends its text early, once pause has failed.
+type pausingReader struct {
+	text        *strings.Reader
+	every, left int // runes from one pause to the next
+	pause       func() error
+	err         error
+}
+
+func newPausingReader(text string, perByte int, pause func() error) *pausingReader {
+	const stepsPerPause = 1 << 14
+	return &pausingReader{text: strings.NewReader(text), every: stepsPerPause / perByte, pause: pause}
+}
+
+func (r *pausingReader) ReadRune() (rune, int, error) {
+	if r.left--; r.left < 0 && r.err == nil {
+		r.left = r.every
+		r.err = r.pause()
+	}
+	if r.err != nil {
+		return 0, 0, r.err
 	}
 	return r.text.ReadRune()
 }

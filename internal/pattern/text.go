@@ -45,9 +45,12 @@ func isBareName(metric string) bool {
 	return item.Typ == parser.IDENTIFIER || item.Typ == parser.METRIC_IDENTIFIER
 }
 
+// Escape makes printed PromQL fit to be parsed. Go prints U+FFFD as it is, and the lexer takes that for a broken character.
+func Escape(printed string) string { return strings.ReplaceAll(printed, "\ufffd", `\ufffd`) }
+
 // SelectorText prints some matchers as Respell leaves them.
 func SelectorText(matchers []*labels.Matcher) string {
 	s := &parser.VectorSelector{LabelMatchers: matchers}
 	Respell(s)
-	return s.String()
+	return Escape(s.String())
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 )
@@ -42,7 +43,7 @@ func TestAPlanWithHugeExpressionsLoadsWithoutCompilingThem(t *testing.T) {
 	require.Empty(t, loaded.Candidates(l, leaf.Instant(0), 0))
 }
 
-// A node compiles no leaf that it does not keep, so a bad regular expression shows only later.
+// No member compiles a leaf to decode it, so a bad regular expression shows only later.
 func TestASkimmedLeafThatCannotBeCompiledServesNothing(t *testing.T) {
 	good := leaf.New(leaf.Leaf{Series: "_", Op: leaf.Sum, Matchers: []*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchEqual, "__name__", "g"), labels.MustNewMatcher(labels.MatchRegexp, "job", "(a.*)"),
@@ -51,8 +52,9 @@ func TestASkimmedLeafThatCannotBeCompiledServesNothing(t *testing.T) {
 	id := d.Add(plan.Empty(), good, plan.Window{}, "")
 	bad := []byte(strings.Replace(string(d.Encode()), "(a.*)", "(a.*(", 1))
 
-	_, err := plan.DecodeDelta(bad)
-	require.Error(t, err)
+	decoded, err := plan.DecodeDelta(bad)
+	require.NoError(t, err)
+	require.True(t, decoded.Changes[0].Leaf.TooLarge())
 	skimmed, err := plan.SkimDelta(bad)
 	require.NoError(t, err)
 	p, err := plan.Empty().Apply(skimmed)
@@ -61,4 +63,29 @@ func TestASkimmedLeafThatCannotBeCompiledServesNothing(t *testing.T) {
 	_, serves := l.Serves(l)
 	require.False(t, serves)
 	require.Equal(t, "g", l.Metric())
+}
+
+// A member does all this in its heartbeat's loop, or before it serves.
+func TestAPlanIsAppliedAndLoadedWithoutCompiling(t *testing.T) {
+	d := plan.Empty().Next(0)
+	var ids []plan.ID
+	for i := range 12 {
+		costly := &labels.Matcher{Type: labels.MatchRegexp, Name: "a", Value: fmt.Sprintf("plan%d(?i)%s", i, strings.Repeat("[C-\U0001e941]", 30))}
+		l := leaf.Leaf{Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "g"), costly}, Series: "_", Op: leaf.Sum}
+		ids = append(ids, d.Add(plan.Empty(), leaf.New(l), plan.Window{}, ""))
+	}
+	delta, err := plan.SkimDelta(d.Encode())
+	require.NoError(t, err)
+	applied, err := plan.Empty().Apply(delta)
+	require.NoError(t, err)
+	loaded, err := plan.Decode(applied.Encode())
+	require.NoError(t, err)
+	for _, id := range ids {
+		for _, p := range []*plan.Plan{applied, loaded} {
+			l := p.Get(id).Leaf
+			require.Contains(t, l.String(), "(?i)")
+			require.False(t, l.TooLarge() || l.Slow())
+			require.True(t, pattern.IsCostly(l.Matchers))
+		}
+	}
 }

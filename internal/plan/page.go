@@ -104,13 +104,13 @@ func readRecord(r *wire.Reader) (rec record) {
 	return rec
 }
 
-// summary decodes the leaf if need be. Every key in a page has been checked, except for its regular expressions.
+// summary decodes the leaf if need be. Every key in a page has been checked.
 func (rec *record) summary() *Summary {
 	s := rec.Summary
 	if s.Leaf == nil {
 		var err error
 		if s.Leaf, err = leaf.Decode([]byte(rec.key)); err != nil {
-			s.Leaf = leaf.Inert([]byte(rec.key))
+			panic(err) // leaf.OutlineOf has accepted it
 		}
 	}
 	return &s

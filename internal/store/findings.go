@@ -5,13 +5,17 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/pattern"
+	"harborline.example/tidemark/internal/pattern/compiler"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -29,6 +33,24 @@ const (
 type findings struct {
 	verdicts results // by a search's choices and the labels that they look at
 	matches  results // by a matcher and a value, which series with different verdicts can share
+
+	starting sync.Once
+	compiler *compiler.Compiler
+	programs atomic.Pointer[[]*labels.Matcher] // keeps those of the last costly deletion alive for its entry
+}
+
+// compile readies a deletion's regular expressions while no lock is held.
+func (f *findings) compile(ctx context.Context, d *batch.Deletion) error {
+	all := slices.Concat(d.Selectors...)
+	if !pattern.IsCostly(all) {
+		return nil
+	}
+	f.starting.Do(func() { f.compiler = compiler.New(sched.Process(), nil) })
+	if f.compiler.Ready(ctx, tenant.OfSelector(d.Selectors[0]).Scope(), sched.Fresh, all) == nil {
+		f.programs.Store(&all)
+		time.AfterFunc(preparedFor, func() { f.programs.Store(nil) })
+	}
+	return ctx.Err()
 }
 
 type resultKey [16]byte
@@ -78,6 +100,7 @@ type trial struct {
 	findings *findings
 	matchers map[*labels.Matcher]triedMatcher
 	searches []search
+	reading  byte  // of the regular expressions: 1 if one is pattern.IsEarlier
 	work     int64 // of the results that it has added to the findings
 	text     []byte
 }
@@ -89,6 +112,9 @@ type triedMatcher struct {
 
 func (f *findings) begin(ctx context.Context, selectors [][]*labels.Matcher) *trial {
 	t := &trial{ctx: ctx, findings: f, matchers: map[*labels.Matcher]triedMatcher{}}
+	if slices.ContainsFunc(slices.Concat(selectors...), pattern.IsEarlier) {
+		t.reading = 1
+	}
 	t.searches = searchesFor(selectors, func(m *labels.Matcher) pattern.Cost { return t.about(m).Cost })
 	return t
 }
@@ -150,6 +176,7 @@ func (t *trial) chooses(s *search, lset labels.Labels) bool {
 
 // recall returns the result that t.text stands for. It calls find unless that is known.
 func (t *trial) recall(from *results, work int64, perDoubling int, find func() bool) bool {
+	t.text = append(t.text, t.reading)
 	key := resultKeyOf(t.text)
 	result, known := from.get(key)
 	if !known {
@@ -177,6 +204,9 @@ func (t *trial) selects(lset labels.Labels) bool {
 
 // matchAhead is removalOf that also tries the series with exemplars, and those that are born meanwhile.
 func (sh *Shard) matchAhead(ctx context.Context, d *batch.Deletion) (*segment.Removal, error) {
+	if err := sh.store.findings.compile(ctx, d); err != nil {
+		return nil, err
+	}
 	for pass := 1; ; pass++ {
 		t := sh.store.findings.begin(ctx, d.Selectors)
 		var withExemplars []labels.Labels

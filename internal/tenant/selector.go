@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pattern"
 )
 
 // A selector that does not list its metrics gets a boundary: a matcher that accepts exactly one tenant's stored names.
@@ -84,7 +85,7 @@ func (id ID) matchStored(m *labels.Matcher) (*labels.Matcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	return labels.NewMatcher(m.Type, m.Name, regexp.QuoteMeta(id.prefix())+"(?:"+expr+")")
+	return pattern.NewMatcher(m.Type, m.Name, regexp.QuoteMeta(id.prefix())+"(?:"+expr+")")
 }
 
 // listsOwnMetrics reports whether a matcher accepts only some stored names that it lists, all of which are the tenant's.

@@ -6,16 +6,16 @@ import (
 	"harborline.example/tidemark/internal/pattern"
 )
 
-// MatcherText is a matcher that has not been compiled.
+// MatcherText is a matcher that cannot be run.
 type MatcherText struct {
 	Type        labels.MatchType
 	Name, Value string
 }
 
-// Matchers reads what AppendMatchers wrote, compiling regular expressions. The caller must not change them.
-func (r *Reader) Matchers() []*labels.Matcher { return r.Compile(r.MatcherTexts()) }
+// Matchers reads what AppendMatchers wrote. It neither checks nor compiles a regular expression: see pattern.Defer.
+func (r *Reader) Matchers() []*labels.Matcher { return Deferred(r.MatcherTexts()) }
 
-// MatcherTexts is Matchers for a caller that looks at them before it calls Compile.
+// MatcherTexts is Matchers for a caller that may only look at them.
 func (r *Reader) MatcherTexts() (texts []MatcherText) {
 	for range r.Count() {
 		text := MatcherText{labels.MatchType(r.Byte()), r.String(), r.String()}
@@ -30,15 +30,10 @@ func (r *Reader) MatcherTexts() (texts []MatcherText) {
 	return texts
 }
 
-// Compile returns the matchers of some texts, or fails r.
-func (r *Reader) Compile(texts []MatcherText) (ms []*labels.Matcher) {
+// Deferred returns the matchers of some texts.
+func Deferred(texts []MatcherText) (ms []*labels.Matcher) {
 	for _, text := range texts {
-		m, err := pattern.NewMatcher(text.Type, text.Name, text.Value)
-		if err != nil {
-			r.Failf("matcher: %v", err)
-			return nil
-		}
-		ms = append(ms, m)
+		ms = append(ms, pattern.Defer(text.Type, text.Name, text.Value))
 	}
 	return ms
 }

@@ -3,43 +3,22 @@ package leaf
 import (
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/pattern"
-	"harborline.example/tidemark/internal/wire"
 )
 
-// TooLarge reports whether l's regular expressions are over pattern.MaxExcess. No query has such a leaf, but a plan of release
-// 0.2.0 may. It keeps its Key, so that the plan stays the same. It is never compiled, selects no series and serves nothing.
-func (l *Leaf) TooLarge() bool { return l.tooLarge }
+// These methods parse a long regular expression the first time that they meet it. New and Decode do not.
 
-func isTooLarge(texts []wire.MatcherText) bool {
-	var tally pattern.Tally
-	return slices.ContainsFunc(texts, func(m wire.MatcherText) bool { return pattern.IsRegexp(m.Type) && tally.Add(m.Value) != nil })
-}
-
-// Inert returns a leaf that is TooLarge, for a key whose regular expressions cannot be compiled. OutlineOf must have accepted the key.
-func Inert(key []byte) *Leaf {
-	const name = "regular_expressions_too_large"
-	l, texts, _ := readKey(key)
-	l.tooLarge = true
-	l.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: name}, {Type: labels.MatchNotEqual, Name: name}}
-	for _, m := range (Outline{texts}).Equalities() {
-		if m.Name == model.MetricNameLabel {
-			l.Matchers = append(l.Matchers, m)
-		}
-	}
-	inert := New(l)
-	inert.key = string(key)
-	return inert
-}
+// TooLarge reports whether l's regular expressions are invalid, or over pattern.MaxExcess. No query has such a leaf, but a plan of
+// release 0.2.0 may. No node keeps its summary, and it serves nothing.
+func (l *Leaf) TooLarge() bool { return pattern.Check(l.Matchers) != nil }
 
 // Slow reports whether one of l's matchers can take milliseconds for a value.
-func (l *Leaf) Slow() bool { return len(l.slow) > 0 }
+func (l *Leaf) Slow() bool { return slices.ContainsFunc(l.Matchers, IsSlow) }
 
-// IsSlow reports whether m is such a matcher of l.
-func (l *Leaf) IsSlow(m *labels.Matcher) bool { return slices.Contains(l.slow, m) }
+// IsSlow reports whether m is such a matcher.
+func IsSlow(m *labels.Matcher) bool { return pattern.OfMatcher(m).Slow() }
 
-// Bytes estimates the memory that l takes.
-func (l *Leaf) Bytes() int { return l.bytes }
+// Bytes estimates the memory that l takes once its matchers are compiled.
+func (l *Leaf) Bytes() int { return 256 + 2*len(l.key) + pattern.Bytes(l.Matchers) }

@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
-	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -73,9 +72,6 @@ type Leaf struct {
 	key, metric string
 	tenant      tenant.ID
 	marks       Marks
-	bytes       int
-	slow        []*labels.Matcher // those that take too long for a filter
-	tooLarge    bool
 }
 
 // Adds reports whether the aggregation's state is a sum and its rounding error.
@@ -98,11 +94,7 @@ func New(l Leaf) *Leaf {
 	}
 	l.metric = ""
 	l.tenant = tenant.OfSelector(l.Matchers)
-	l.slow = nil
 	for _, m := range l.Matchers {
-		if pattern.OfMatcher(m).Slow() {
-			l.slow = append(l.slow, m)
-		}
 		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
 			l.metric = m.Value
 		}
@@ -113,7 +105,6 @@ func New(l Leaf) *Leaf {
 	b = wire.AppendFloat(append(b, byte(l.Op)), l.Param)
 	b = wire.AppendStrings(wire.AppendBool(wire.AppendStrings(b, l.Grouping), l.Without), l.Of)
 	l.key, l.marks = string(wire.AppendBool(b, l.Sketch)), marksOf(&l)
-	l.bytes = 256 + 2*len(l.key) + pattern.Bytes(l.Matchers)
 	return &l
 }
 
@@ -181,20 +172,13 @@ func Read(r *wire.Reader) *Leaf {
 	return l
 }
 
-// Decode returns the leaf that has the given Key.
+// Decode returns the leaf that has the given Key. It neither checks nor compiles a regular expression.
 func Decode(key []byte) (*Leaf, error) {
 	l, texts, err := readKey(key)
 	if err != nil {
 		return nil, err
 	}
-	if isTooLarge(texts) {
-		return Inert(key), nil
-	}
-	r := wire.NewReader(nil)
-	l.Matchers = r.Compile(texts)
-	if err := r.Err(); err != nil {
-		return nil, err
-	}
+	l.Matchers = wire.Deferred(texts)
 	return New(l), nil
 }
 

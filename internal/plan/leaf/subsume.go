@@ -41,10 +41,13 @@ func (m Marks) MayServe(q *Leaf) bool { return m&^q.marks == 0 }
 // Serves reports whether q can be answered from l's partial results. If so, q's are the groups of l that match filter,
 // merged by q.GroupLabels.
 func (l *Leaf) Serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
-	if !l.marks.MayServe(q) || l.tooLarge || l.tenant != q.tenant {
+	if !l.marks.MayServe(q) || l.tenant != q.tenant {
 		return nil, false
 	}
-	return l.serves(q)
+	if filter, ok = l.serves(q); !ok || l.TooLarge() {
+		return nil, false
+	}
+	return filter, true
 }
 
 func (l *Leaf) serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
@@ -60,7 +63,7 @@ func (l *Leaf) serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
 		switch {
 		case len(own) > 0 && sameMatcher(own[0], m):
 			own = own[1:]
-		case l.GroupsBy(m.Name) && !slices.Contains(q.slow, m): // A filter runs under a summary's lock.
+		case l.GroupsBy(m.Name) && !IsSlow(m): // A filter runs under a summary's lock.
 			filter = append(filter, m)
 		default:
 			return nil, false

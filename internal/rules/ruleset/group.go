@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
@@ -168,7 +169,7 @@ func uncompiled(matchers []*labels.Matcher) []*labels.Matcher {
 func compiled(matchers ...*labels.Matcher) []*labels.Matcher {
 	ready := make([]*labels.Matcher, len(matchers))
 	for i, m := range matchers {
-		ready[i] = labels.MustNewMatcher(m.Type, m.Name, m.Value) // The parser has compiled it before.
+		ready[i] = pattern.Defer(m.Type, m.Name, m.Value)
 	}
 	return ready
 }

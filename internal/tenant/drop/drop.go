@@ -36,11 +36,10 @@ func Parse(selector string) (*Rule, error) {
 	if len(selector) > MaxSelectorBytes {
 		return nil, fault.Invalid("the selector has more than %d bytes", MaxSelectorBytes)
 	}
-	if err := new(pattern.Tally).AddMatchers(selector); err != nil {
+	matchers, err := new(pattern.Tally).ParseSelectorAsWritten(parser.NewParser(parser.Options{}), pattern.Escape(selector))
+	if fault.KindOf(err) == fault.KindLimit {
 		return nil, fault.Invalid("%v", err)
-	}
-	matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(selector)
-	if err != nil {
+	} else if err != nil {
 		return nil, fault.Invalid(`%.200q is not a selector such as http_requests_total{user_id!=""}: %v`, selector, err)
 	}
 	if !slices.ContainsFunc(matchers, narrows) {

@@ -11,13 +11,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // removalsAtOnce bounds the shards of one primary that apply a deletion together. Each waits for the disk, and the node's
@@ -75,6 +81,9 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	if !usable(m) {
 		return errNoMap
 	}
+	if err := w.readyPatterns(ctx, scope, m, &d); err != nil {
+		return err
+	}
 	since, _ := w.sinceWhen()
 	e := erasure{directory: mapAt(m, since).Directory(), entries: map[cluster.ShardID]*batch.Entry{}, began: since.at}
 	e.receipt = w.openReceipt(m, d)
@@ -92,6 +101,20 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 		}
 		return err
 	}
+}
+
+// readyPatterns makes sure that every copy will select by a deletion's regular expressions what Prometheus does.
+func (w *Writer) readyPatterns(ctx context.Context, scope tenant.Scope, m *cluster.Map, d *batch.Deletion) error {
+	all := slices.Concat(d.Selectors...)
+	if err := w.patterns.Ready(ctx, scope, sched.Fresh, all); err != nil {
+		return err
+	}
+	if m.Level() >= level.Repaired {
+		d.AsPrometheus = slices.ContainsFunc(all, func(m *labels.Matcher) bool { return pattern.IsRegexp(m.Type) })
+	} else if !pattern.SuitsEarlier(all) {
+		return fault.Invalid("the previous release could misread this regular expression, so it needs `tidemark upgrade finalize` first")
+	}
+	return nil
 }
 
 // errMoved ends a try at a deletion. The next begins again with all shards, since one that has taken the deletion may have

@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/pattern/compiler"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
@@ -123,7 +124,8 @@ type Writer struct {
 	receipts    receipts
 	senderClock senderClock
 
-	pacer pacer
+	pacer    pacer
+	patterns *compiler.Compiler
 
 	replicaLabels atomic.Pointer[replicaLabels]
 
@@ -160,6 +162,7 @@ func New(cfg Config) *Writer {
 	tableBytes := 2 * cfg.Memory
 	cfg.Memory = min(cfg.Memory, usefulMemory)
 	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: keys.NewHasher(rand.Text())}
+	w.patterns = compiler.New(sched.Process(), cfg.Budget)
 	w.memory = cfg.Budget.Pool("writes", memory.Limits{Most: cfg.Memory, Sure: cfg.Memory / 8})
 	w.spare = cfg.Budget.Pool("writes", memory.Limits{Most: cfg.Memory / 4, Sure: cfg.Memory / 8, Urgent: true})
 	w.overdraft = cfg.Budget.Pool("writes", memory.Limits{Most: w.overdraftLimit(), Urgent: true})

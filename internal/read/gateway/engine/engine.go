@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/pattern/compiler"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/gateway/cache"
@@ -104,6 +105,7 @@ type Engine struct {
 	exchange       *exchange.Exchange
 	rounds         [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
 	admission      *sched.Admission
+	patterns       *compiler.Compiler
 	sightings      sightings
 	releases       releases
 	unparsed       *unparsed
@@ -160,6 +162,7 @@ func New(cfg Config) *Engine {
 		leastPatched:   leastPatched,
 		leastExchanged: leastExchanged,
 		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
+		patterns:       compiler.New(cmp.Or(cfg.Cores, sched.Process()), cfg.Budget),
 		looks:          rate.NewLimiter(maxLooks, maxLooks),
 		large:          largeQueue{turns: sched.New(largeTurns), unsent: answerPool(cfg), brief: answerPool(cfg)},
 		running:        cfg.Budget.Pool("queries", memory.Limits{Sure: cfg.Memory / 16}),

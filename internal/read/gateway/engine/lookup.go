@@ -73,6 +73,9 @@ func (e *Engine) lookupStored(ctx context.Context, asker tenant.Scope, kind shar
 	if err != nil {
 		return nil, err
 	}
+	if err := e.patterns.Ready(ctx, asker, sched.Fresh, l.Matchers...); err != nil {
+		return nil, err
+	}
 	req := shardapi.LookupRequest{Kind: kind, Name: name, Matchers: l.Matchers, Start: l.Start, End: l.End}
 	if l.Limit > 0 {
 		req.Limit = l.Limit + 1

@@ -3,13 +3,11 @@ package engine
 import (
 	"context"
 	"maps"
-	"regexp"
 	"slices"
-	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/split"
@@ -94,9 +92,9 @@ func (r *run) narrowRead(rd gather.Read, n *split.Narrowing, keys promql.Matrix)
 	for _, name := range n.Labels {
 		values := map[string]bool{}
 		for _, s := range keys {
-			values[regexp.QuoteMeta(s.Metric.Get(name))] = true
+			values[s.Metric.Get(name)] = true
 		}
-		m, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(slices.Sorted(maps.Keys(values)), "|"))
+		m, err := pattern.OneOf(name, slices.Sorted(maps.Keys(values)))
 		if err != nil {
 			return rd, false
 		}

@@ -150,6 +150,9 @@ func (r *streamRead) admit(ctx context.Context, all piece) (sched.Ticket, error)
 	if err != nil {
 		return sched.Ticket{}, err
 	}
+	if err := r.e.patterns.Ready(ctx, r.scope, sched.Fresh, req.Matchers...); err != nil {
+		return sched.Ticket{}, err
+	}
 	for _, ms := range req.Matchers {
 		r.e.noteRead(ctx, r.scope, ms, nil, true)
 	}

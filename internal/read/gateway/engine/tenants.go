@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -92,6 +93,9 @@ func (r *run) samples(ctx context.Context, req shardapi.SamplesRequest, charge f
 	all := gather.Raw{Applied: math.MaxUint64, Floor: math.MinInt64}
 	selectors, err := r.req.scope.Select(req.Matchers)
 	if err != nil {
+		return all, err
+	}
+	if err := r.e.patterns.Ready(ctx, r.req.scope, sched.Fresh, selectors...); err != nil {
 		return all, err
 	}
 	start := req.Start

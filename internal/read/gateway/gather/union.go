@@ -2,12 +2,12 @@ package gather
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
@@ -86,12 +86,8 @@ func (u *union) leaf(summary *leaf.Leaf) (*leaf.Leaf, error) {
 	l.Matchers = slices.Clone(l.Matchers)
 	for i, m := range u.first {
 		if len(u.values[i]) > 1 {
-			values := slices.Sorted(maps.Keys(u.values[i]))
-			for k, v := range values {
-				values[k] = regexp.QuoteMeta(v)
-			}
 			var err error
-			if m, err = labels.NewMatcher(labels.MatchRegexp, m.Name, strings.Join(values, "|")); err != nil {
+			if m, err = pattern.OneOf(m.Name, slices.Sorted(maps.Keys(u.values[i]))); err != nil {
 				return nil, err
 			}
 		}

@@ -44,6 +44,12 @@ func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 		resp.SetPermits(q.permits, req.PermitsStamp)
 	}
 	for i := range req.Reads {
+		if err := q.compile(req.Reads[i].Leaf); err != nil && q.ctx.Err() == nil {
+			resp.Answers[i] = shardapi.Answer{Err: err}
+			continue
+		} else if err != nil {
+			return nil, err
+		}
 		var err error
 		panicked := q.guard.Run(q.cfg.Logger, func() { resp.Answers[i], err = q.answer(&req.Reads[i]) })
 		if err = cmp.Or(panicked, err); err != nil {

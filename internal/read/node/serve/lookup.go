@@ -28,7 +28,7 @@ const bytesPerResult = 32
 // lookup lists series, label names, label values, metadata or exemplars, or counts series.
 func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse, err error) {
 	began := time.Now()
-	if err := q.begin(sched.Fresh, tenant.OfSelector(selectorsOf(req)[0])); err != nil {
+	if err := q.begin(sched.Fresh, tenant.OfSelector(selectorsOf(req)[0]), selectorsOf(req)...); err != nil {
 		return nil, err
 	}
 	defer q.worker.End()

@@ -32,7 +32,7 @@ const (
 // page returns the encoded series of a span, or pivots if those are too large.
 func (q *query) page(req *shardapi.PageRequest) (*shardapi.PageResponse, error) {
 	began := time.Now()
-	if err := q.begin(req.Class, tenant.OfSelector(req.Matchers[0])); err != nil {
+	if err := q.begin(req.Class, tenant.OfSelector(req.Matchers[0]), req.Matchers...); err != nil {
 		return nil, err
 	}
 	defer q.worker.End()

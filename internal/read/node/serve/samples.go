@@ -20,7 +20,7 @@ const bytesPerSample = 16 + 10
 // samples returns raw samples, for what a gateway must evaluate itself.
 func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesResponse, err error) {
 	began := time.Now()
-	if err := q.begin(req.Class, tenant.OfSelector(req.Matchers)); err != nil {
+	if err := q.begin(req.Class, tenant.OfSelector(req.Matchers), req.Matchers); err != nil {
 		return nil, err
 	}
 	defer q.worker.End()

@@ -23,11 +23,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/pattern"
+	"harborline.example/tidemark/internal/pattern/compiler"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
@@ -105,14 +108,15 @@ const (
 
 // Service answers reads. It is safe for concurrent use.
 type Service struct {
-	cfg     Config
-	memory  *readMemory
-	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
-	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
-	costs   readCosts
-	scans   scans
-	guard   *contain.Guard
-	metrics *metrics
+	cfg      Config
+	memory   *readMemory
+	leaves   *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
+	sighted  [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
+	costs    readCosts
+	scans    scans
+	guard    *contain.Guard
+	patterns *compiler.Compiler
+	metrics  *metrics
 }
 
 // New returns a Service. It has no background work.
@@ -133,6 +137,7 @@ func New(cfg Config) *Service {
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
 	s := &Service{cfg: cfg, memory: newMemory(cfg.Budget, cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
+	s.patterns = compiler.New(cfg.Cores, cfg.Budget)
 	if cfg.QueryLimit != nil {
 		s.memory.queryLimit = cfg.QueryLimit
 	}
@@ -194,16 +199,13 @@ func (s *Service) leafOf(key []byte) (*leaf.Leaf, error) {
 	if err != nil {
 		return nil, err
 	}
-	if l.TooLarge() {
-		return nil, fault.Invalid("the regular expressions of a leaf are too large")
-	}
 	// A gateway sends only what its own release can evaluate, so another replica may know the expression.
 	if _, err := kernel.Compile(l); err != nil {
 		return nil, fault.Refused("this node's release cannot evaluate the %w", err)
 	}
 	// A shared round's leaf, like a query that never repeats, is seen once and would only push others out.
 	h := xxhash.Sum64(key)
-	if l.Bytes() <= maxCachedLeaf && s.sighted[h%cachedLeaves].Swap(h) == h {
+	if len(key) <= maxCachedLeaf && l.Bytes() <= maxCachedLeaf && s.sighted[h%cachedLeaves].Swap(h) == h {
 		s.leaves.Add(l.Key(), l)
 	}
 	return l, nil
@@ -233,7 +235,10 @@ func (s *Service) newQuery(ctx context.Context) *query {
 }
 
 // begin starts the work. Unless it fails, the caller must end q.worker. Fresh work can come in any amount, so even its first turn is queued.
-func (q *query) begin(class sched.Class, owner tenant.ID) error {
+func (q *query) begin(class sched.Class, owner tenant.ID, selectors ...[]*labels.Matcher) error {
+	if err := q.patterns.Ready(q.ctx, owner.Scope(), class, selectors...); err != nil {
+		return err
+	}
 	q.plan = q.cfg.Plans.Plan()
 	if q.plan == nil {
 		return fault.Refused("the node is still catching up with the plan; retry in a few seconds")
@@ -246,6 +251,15 @@ func (q *query) begin(class sched.Class, owner tenant.ID) error {
 		return q.worker.Wait(q.ctx)
 	}
 	return nil
+}
+
+// compile readies a leaf's matchers once the work has begun. It holds no turn while it waits.
+func (q *query) compile(l *leaf.Leaf) (err error) {
+	if !pattern.IsCostly(l.Matchers) {
+		return q.patterns.Ready(q.ctx, q.owner, q.class, l.Matchers)
+	}
+	q.worker.Block(func() { err = q.patterns.Ready(q.ctx, l.Tenant().Scope(), q.class, l.Matchers) })
+	return err
 }
 
 // source is one shard that is open for a read.

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	patterns "harborline.example/tidemark/internal/pattern"
 )
 
 // fewGroups is the most that a filter tries in turn, with no index.
@@ -18,6 +20,9 @@ type condition struct {
 	prefix string // of all that it accepts
 }
 
+// maxListed is the most values that a condition looks up in each part. With more, it tries the part's own.
+const maxListed = 256
+
 func conditionsOf(filter []*labels.Matcher) []condition {
 	conditions := make([]condition, len(filter))
 	for i, m := range filter {
@@ -27,10 +32,11 @@ func conditionsOf(filter []*labels.Matcher) []condition {
 		case labels.MatchEqual:
 			c.listed = []string{m.Value}
 		case labels.MatchRegexp:
-			c.listed = m.SetMatches()
-			slices.Sort(c.listed)
-			c.listed = slices.Compact(c.listed)
-			c.prefix = m.Prefix()
+			o := patterns.OutlineOf(m)
+			if o.Listed && !o.Negated && len(o.Values) <= maxListed {
+				c.listed = o.Values
+			}
+			c.prefix = o.Prefix
 		default:
 		}
 	}

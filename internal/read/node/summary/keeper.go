@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/pattern/compiler"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/sched"
@@ -90,6 +91,7 @@ type Keeper struct {
 	tickMu    sync.Mutex
 	seq       uint64
 	evictions map[plan.ID]eviction
+	compiling compilations
 	fitted    int64 // when the summaries were last within their limit
 	replaying bool  // at the last tick a shard awaited its replay
 	lastMap   *cluster.Map
@@ -129,6 +131,7 @@ func newKeeper(cfg Config) *Keeper {
 	}
 	k := &Keeper{cfg: cfg, batch: batchSize, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.guard = contain.NewGuard()
+	k.compiling.compiler = compiler.New(cfg.Cores, cfg.Process)
 	k.share.perMinute = cfg.Upkeep
 	k.helpers.cores = cfg.Cores
 	k.helpers.each = stripsPerHelper
@@ -170,6 +173,7 @@ func (k *Keeper) Close() {
 		}
 	}
 	k.running.Wait()
+	k.compiling.keepOnly(nil)
 	k.bytes.pool.Set(0)     // The process may outlive the keeper.
 	_ = k.spillFile.close() // It is a cache.
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -44,7 +45,7 @@ func (s *summary) selects(n *news) (may, sure bool) {
 		return matches(s.leaf.Matchers, lset), true
 	}
 	for _, m := range s.leaf.Matchers {
-		if !s.leaf.IsSlow(m) && !m.Matches(lset.Get(m.Name)) {
+		if !leaf.IsSlow(m) && !m.Matches(lset.Get(m.Name)) {
 			return false, true
 		}
 	}

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -39,8 +40,9 @@ type state struct {
 
 // refusal is why a summary of the plan is not kept.
 type refusal struct {
-	overBudget bool
-	bytes      int64 // that it had reached
+	isCompiling bool
+	overBudget  bool
+	bytes       int64 // that it had reached
 }
 
 func newState(now int64) *state {
@@ -73,7 +75,8 @@ func (k *Keeper) reconcile() *state {
 	holders := holdersAmong(shards)
 	moved := !holders.equal(old.holders)
 	shardsStay := slices.Equal(shards, old.shards) && !moved
-	if p == old.plan && shardsStay && !budgetActed && !lost {
+	hasCompiled := k.compiling.anyEnded.Swap(false)
+	if p == old.plan && shardsStay && !budgetActed && !lost && !hasCompiled {
 		return old
 	}
 	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards, own: old.own, holders: holders}
@@ -83,6 +86,7 @@ func (k *Keeper) reconcile() *state {
 	}
 	st.defs = st.own.Of(p)
 	k.fill(st, old)
+	k.compiling.keepOnly(st.refused)
 	st.noteCopies(k.seq)
 	for _, sh := range shards {
 		if old.shard(sh.id) != sh {
@@ -222,11 +226,15 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 		// An ID is never reused, but the price of being wrong about that would be a wrong answer.
 		if s == nil || s.leaf.Key() != def.Leaf.Key() || s.window != def.Window {
 			program, err := kernel.Compile(def.Leaf)
+			if err == nil {
+				err = k.compiling.check(def)
+			}
 			if err != nil {
-				if _, known := old.refused[def.ID]; !known {
+				isCompiling := errors.Is(err, errCompiling)
+				if was, known := old.refused[def.ID]; !isCompiling && (!known || was.isCompiling) {
 					k.cfg.Logger.Error("cannot keep a summary", "summary", def.ID, "err", err)
 				}
-				st.refused[def.ID] = refusal{}
+				st.refused[def.ID] = refusal{isCompiling: isCompiling}
 				continue
 			}
 			k.seq++

@@ -36,13 +36,13 @@ func parameters(p parser.Parser, text string) (all []Parameter) {
 			}
 			// The parser's positions are for messages, so they count only if what lies between them is the argument.
 			if at := arg.PositionRange(); at.Start >= 0 && at.Start < at.End && int(at.End) <= len(text) {
-				if again, err := p.ParseExpr(text[at.Start:at.End]); err == nil && again.String() == arg.String() {
+				if again, err := Parse(p, text[at.Start:at.End]); err == nil && again.String() == arg.String() {
 					all = append(all, Parameter{text[at.Start:at.End], at})
 				}
 			}
 		}
 	}
-	if expr, err := p.ParseExpr(text); err == nil {
+	if expr, err := Parse(p, text); err == nil {
 		visit(expr)
 	}
 	return all

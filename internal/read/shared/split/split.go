@@ -203,13 +203,11 @@ func Parse(p parser.Parser, text string) (parser.Expr, error) {
 	if len(text) > MaxTokens && countTokens(text) > MaxTokens {
 		return nil, fault.Limit("the query has more than %d tokens", MaxTokens)
 	}
-	text = pattern.Factor(text)
 	var patterns pattern.Tally
-	if err := patterns.AddMatchers(text); err != nil {
+	expr, err := patterns.ParseExpr(p, pattern.Factor(text))
+	if fault.KindOf(err) == fault.KindLimit {
 		return nil, err
-	}
-	expr, err := pattern.ParseExpr(p, text)
-	if err != nil {
+	} else if err != nil {
 		return nil, fault.Invalid("%w", namingOurFlag(err))
 	}
 	if deeperThan(expr, MaxDepth) {
