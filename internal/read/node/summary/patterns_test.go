@@ -17,7 +17,7 @@ func TestNoTickCompilesACostlyExpression(t *testing.T) {
 	good := sumOf(false, "service")
 	costly := filtered(good, nil, patterns.Defer(labels.MatchNotRegexp, "pod", "tick(?i)"+strings.Repeat("[B-\U0001e942]", 30)))
 	huge := filtered(good, nil, patterns.Defer(labels.MatchNotRegexp, "pod", "(?:"+strings.Repeat(".", 600)+"){1000}"))
-	goodID, costlyID, hugeID := w.add(good, anHour()), w.add(costly, anHour()), w.add(huge, anHour())
+	goodID, costlyID, hugeID := w.add(good, anHour()), w.addUncompiled(costly, anHour()), w.addUncompiled(huge, anHour())
 	w.tick(t.Context())
 	require.NotNil(t, w.state.Load().summaries[goodID])
 	require.True(t, w.state.Load().refused[costlyID].isCompiling)

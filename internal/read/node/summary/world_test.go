@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	patterns "harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/scan"
@@ -98,7 +100,16 @@ func (w *world) change(edit func(*plan.Plan, *plan.Delta)) {
 	w.plan.Store(next)
 }
 
-func (w *world) add(l *leaf.Leaf, window plan.Window) (id plan.ID) {
+// add keeps the leaf's expressions compiled, so that the next tick starts its summary.
+func (w *world) add(l *leaf.Leaf, window plan.Window) plan.ID {
+	decoded, err := leaf.Decode([]byte(l.Key()))
+	require.NoError(w, err)
+	require.NoError(w, patterns.Compile(decoded.Matchers...))
+	w.Cleanup(func() { runtime.KeepAlive(decoded) })
+	return w.addUncompiled(l, window)
+}
+
+func (w *world) addUncompiled(l *leaf.Leaf, window plan.Window) (id plan.ID) {
 	w.change(func(p *plan.Plan, d *plan.Delta) { id = d.Add(p, l, window, "") })
 	return id
 }
