@@ -21,6 +21,7 @@ import (
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -396,7 +397,7 @@ func (p *prober) storedStreams(probes []*probe) (map[uint64][]unnamedStream, err
 	form := url.Values{}
 	from, to := int64(math.MaxInt64), int64(math.MinInt64)
 	for _, one := range probes {
-		form.Add("match[]", one.series.String())
+		form.Add("match[]", pattern.Escape(one.series.String()))
 		from = min(from, one.times[0])
 		to = max(to, one.times[len(one.times)-1])
 	}
@@ -415,7 +416,7 @@ func (p *prober) storedStreams(probes []*probe) (map[uint64][]unnamedStream, err
 
 // storedTimes returns what the cluster's unnamed streams have of a series, after from and until to.
 func (p *prober) storedTimes(series labels.Labels, from, to int64) (map[unnamedStream][]int64, error) {
-	form := url.Values{"query": {fmt.Sprintf("%s[%dms]", series, to-from)}, "time": {seconds(to)}}
+	form := url.Values{"query": {pattern.Escape(fmt.Sprintf("%s[%dms]", series, to-from))}, "time": {seconds(to)}}
 	var answer struct {
 		Result []struct {
 			Metric             labels.Labels

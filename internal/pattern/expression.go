@@ -69,7 +69,7 @@ func expressionOf(s source) *expression {
 // A survey is what can be told of an expression in a time that is in proportion to its length.
 type survey struct {
 	Cost
-	bytes        int // that it takes once it is compiled
+	bytes        int // that it takes once it is compiled, and more if that is slow
 	excess       int // what it counts as in a Tally
 	matchesEmpty bool
 	err          error
@@ -92,7 +92,7 @@ func (s source) examine() survey {
 	if expands(s.text) {
 		excess += max(cost.Steps-len(s.text), 0)
 	}
-	return survey{Cost: cost, excess: excess, bytes: perRegexp + stepBytes*max(cost.Steps, len(s.text)), matchesEmpty: matchesEmpty(re)}
+	return survey{Cost: cost, excess: excess, bytes: perRegexp + stepBytes*(max(cost.Steps, len(s.text))+foldEffort(s.text)), matchesEmpty: matchesEmpty(re)}
 }
 
 func matchesEmpty(re *syntax.Regexp) bool {

@@ -149,6 +149,11 @@ func IsCostly(selectors ...[]*labels.Matcher) bool {
 	return false
 }
 
+// Swells reports whether a matcher is far more costly to compile than its length says. No expression that people write does.
+func Swells(m *labels.Matcher) bool {
+	return IsRegexp(m.Type) && (expands(m.Value) || foldEffort(m.Value) > 0) && adopt(m).survey().excess > 4*promptCompile
+}
+
 // IsCompiled reports whether nothing is left to compile of some matchers.
 func IsCompiled(ms []*labels.Matcher) bool {
 	return !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return handleOf(m) != nil && handleOf(m).effort() > 0 })

@@ -44,6 +44,15 @@ func (t *Tally) ParseExpr(p parser.Parser, text string) (parser.Expr, error) {
 	return expr, m.unmask(all)
 }
 
+// Parser returns p with Tally.ParseExpr in place of its own, for Prometheus' packages.
+func Parser(p parser.Parser) parser.Parser { return maskingParser{p} }
+
+type maskingParser struct{ parser.Parser }
+
+func (p maskingParser) ParseExpr(text string) (parser.Expr, error) {
+	return new(Tally).ParseExpr(p.Parser, text)
+}
+
 // ParseSelector is p.ParseMetricSelector after Factor, with the matchers that t.NewMatcher makes.
 func (t *Tally) ParseSelector(p parser.Parser, text string) ([]*labels.Matcher, error) {
 	return t.ParseSelectorAsWritten(p, Factor(text))

@@ -221,7 +221,7 @@ func Bytes(ms []*labels.Matcher) (bytes int) {
 		bytes += perMatcher + len(m.Name) + len(m.Value)
 		switch {
 		case !IsRegexp(m.Type):
-		case roughly(m.Value) != Cost{}:
+		case roughly(m.Value) != Cost{} && foldEffort(m.Value) == 0:
 			bytes += perRegexp + stepBytes*len(m.Value)
 		default:
 			bytes += adopt(m).survey().bytes

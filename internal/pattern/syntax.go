@@ -91,6 +91,15 @@ func keepsCases(expr string) bool {
 	return alike
 }
 
+// IsPlain reports whether Prometheus is sure to match by an expression what Go's own packages do. Only such a one may be rewritten.
+func IsPlain(expr string) bool { return isList(expr) || keepsCases(expr) }
+
+// Text is re.String(), without the milliseconds that that takes for each wide class.
+func Text(re *syntax.Regexp) string { return printQuickly(re) }
+
+// Groups returns an expression's tree for a caller that looks only at how its groups lie. It is quick whatever the flags.
+func Groups(expr string) (*syntax.Regexp, error) { return parseRoughly(expr) }
+
 func parsesAlike(expr string) (_ *syntax.Regexp, alike bool) {
 	theirs, err := parse(expr)
 	if err != nil {

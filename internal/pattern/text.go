@@ -3,6 +3,7 @@ package pattern
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -47,6 +48,37 @@ func isBareName(metric string) bool {
 
 // Escape makes printed PromQL fit to be parsed. Go prints U+FFFD as it is, and the lexer takes that for a broken character.
 func Escape(printed string) string { return strings.ReplaceAll(printed, "\ufffd", `\ufffd`) }
+
+// Print is expr.String(), in a form that parses again. Prometheus prints sum by ("nan") with no quotes, and then refuses that.
+// Nobody may read expr meanwhile.
+func Print(expr parser.Expr) string {
+	const mark = "\U0010ffff" // A name that has it is quoted.
+	var marked []*string
+	markKeywords := func(names []string) {
+		for i, name := range names {
+			if slices.Contains([]string{"inf", "nan", "without"}, strings.ToLower(name)) {
+				names[i] += mark
+				marked = append(marked, &names[i])
+			}
+		}
+	}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if a, ok := node.(*parser.AggregateExpr); ok {
+			markKeywords(a.Grouping)
+		} else if b, ok := node.(*parser.BinaryExpr); ok && b.VectorMatching != nil {
+			markKeywords(b.VectorMatching.MatchingLabels)
+			markKeywords(b.VectorMatching.Include)
+		}
+		return nil
+	})
+	text := expr.String()
+	for _, name := range marked {
+		quoted := strconv.Quote(*name)
+		*name = strings.TrimSuffix(*name, mark)
+		text = strings.Replace(text, quoted, strconv.Quote(*name), 1)
+	}
+	return Escape(text)
+}
 
 // SelectorText prints some matchers as Respell leaves them.
 func SelectorText(matchers []*labels.Matcher) string {

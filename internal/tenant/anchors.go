@@ -5,6 +5,8 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
+
+	"harborline.example/tidemark/internal/pattern"
 )
 
 // maxGrowth bounds how many nodes an expression may gain by losing its anchors.
@@ -25,7 +27,7 @@ func withoutStartAnchors(expr string) (string, error) {
 	}
 	if !hasStartAnchor(re) {
 		if mayQuoteOnward {
-			return re.String(), nil
+			return pattern.Text(re), nil
 		}
 		return expr, nil
 	}
@@ -33,7 +35,7 @@ func withoutStartAnchors(expr string) (string, error) {
 	if budget := 2*len(expr) + maxGrowth; !fits(re, &budget) {
 		return "", errManyAnchors
 	}
-	return re.String(), nil
+	return pattern.Text(re), nil
 }
 
 func hasStartAnchor(re *syntax.Regexp) bool {

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"cmp"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -77,15 +78,24 @@ func isPlainlyDefault(ms []*labels.Matcher) bool {
 	})
 }
 
+var errNotPlain = errors.New("its choices begin with a letter in one case and in either, as A[bc]|[Aa]d do, or it has dozens of classes like \\pL")
+
 func (id ID) matchStored(m *labels.Matcher) (*labels.Matcher, error) {
 	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
 		return labels.NewMatcher(m.Type, m.Name, id.prefix()+m.Value)
+	}
+	if !pattern.IsPlain(m.Value) {
+		return nil, errNotPlain
 	}
 	expr, err := withoutStartAnchors(m.Value)
 	if err != nil {
 		return nil, err
 	}
-	return pattern.NewMatcher(m.Type, m.Name, regexp.QuoteMeta(id.prefix())+"(?:"+expr+")")
+	stored := regexp.QuoteMeta(id.prefix()) + "(?:" + expr + ")"
+	if !pattern.IsPlain(stored) {
+		return nil, errNotPlain
+	}
+	return pattern.NewMatcher(m.Type, m.Name, stored)
 }
 
 // listsOwnMetrics reports whether a matcher accepts only some stored names that it lists, all of which are the tenant's.

@@ -185,7 +185,7 @@ func (s *costSearch) findLabels(ctx context.Context, metrics []shardapi.Size) er
 func (s *costSearch) price(ctx context.Context, label string, size shardapi.Size, now int64) error {
 	metric := tenant.Metric(size.Name)
 	query := fmt.Sprintf("sum(count without (%q) ({__name__=%q}) - 1)", label, metric)
-	res, err := s.engine.Query(ctx, engine.Request{Query: query, End: now, Exact: true})
+	res, err := s.engine.Query(ctx, engine.Request{Query: pattern.Escape(query), End: now, Exact: true})
 	if err != nil {
 		return fmt.Errorf("counting the series of %s without %s: %w", metric, label, err)
 	}

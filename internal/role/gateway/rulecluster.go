@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/register"
@@ -51,7 +52,7 @@ type ruleCluster struct {
 
 // query lets only a rule's evaluation of the present use summaries, and earn them. Any other query is asked once.
 func (c ruleCluster) query(ctx context.Context, q eval.Query) (_ parser.Value, err error) {
-	req := engine.Request{Query: q.Text, Start: q.Start, End: q.End, Step: q.Step, Rule: !q.Background, Exact: !q.Live, NoSketch: true, Recurring: q.Live}
+	req := engine.Request{Query: pattern.Escape(q.Text), Start: q.Start, End: q.End, Step: q.Step, Rule: !q.Background, Exact: !q.Live, NoSketch: true, Recurring: q.Live}
 	req.EveryReplica = q.EveryReplica
 	req.Visible = q.Visible
 	req.Dashboard = engine.RulesDashboard + q.Group.Namespace.Name

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
@@ -181,7 +182,7 @@ func (e *Evaluator) MissingScrapes(ctx context.Context, g *ruleset.Group, p Pair
 // ReadsJobs reports whether a rule's selectors have had series of some jobs lately.
 func (e *Evaluator) ReadsJobs(ctx context.Context, r *ruleset.Rule, jobs string, now int64) (bool, error) {
 	for _, s := range r.Selectors {
-		s.Matchers = append(slices.Clip(s.Matchers), labels.MustNewMatcher(labels.MatchRegexp, "job", jobs))
+		s.Matchers = append(slices.Clip(s.Matchers), pattern.Defer(labels.MatchRegexp, "job", jobs))
 		found, err := e.Vector(ctx, Instant(r.Group, fmt.Sprintf("count(%s)", sampledWithin(s, 2*lookback)), now))
 		if err != nil || len(found) > 0 {
 			return len(found) > 0, err

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/memory/outlet"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -118,7 +119,7 @@ func (x Routes) withFile(h fileHandler) handler {
 
 // checkFunctions refuses rules with experimental functions, unless this gateway has those and no gateway can be of 0.5.0.
 func (x Routes) checkFunctions(groups ...ruleset.GroupSpec) error {
-	stable := parser.NewParser(parser.Options{})
+	stable := pattern.Parser(parser.NewParser(parser.Options{}))
 	for _, group := range groups {
 		for _, rule := range group.Rules {
 			if _, err := stable.ParseExpr(rule.Expr); err == nil {

@@ -149,7 +149,7 @@ func compileRule(g *Group, s RuleSpec) *Rule {
 	if err != nil { // Another release has accepted it. Each evaluation will show the error.
 		return r
 	}
-	r.Query = expr.String()
+	r.Query = pattern.Print(expr)
 	r.Stepwise = !slices.ContainsFunc([]string{"start()", "end()", "range()", "step()"}, func(call string) bool { return strings.Contains(r.Query, call) })
 	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) {
 		r.Selectors = append(r.Selectors, Selector{uncompiled(s.LabelMatchers), rangeOf(path)})
@@ -165,11 +165,15 @@ func uncompiled(matchers []*labels.Matcher) []*labels.Matcher {
 	return bare
 }
 
-// compiled returns copies of a Selector's matchers whose method Matches can be called.
+// compiled returns copies of a Selector's matchers whose method Matches can be called. All tenants' rules wait for
+// that, so one that swells is taken to match anything.
 func compiled(matchers ...*labels.Matcher) []*labels.Matcher {
 	ready := make([]*labels.Matcher, len(matchers))
 	for i, m := range matchers {
 		ready[i] = pattern.Defer(m.Type, m.Name, m.Value)
+		if pattern.Swells(ready[i]) {
+			ready[i] = pattern.Defer(labels.MatchRegexp, m.Name, ".*")
+		}
 	}
 	return ready
 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/pattern"
 )
 
 // InHindsight returns the rule as it must be evaluated once later results are stored. Live, it runs before the rules after it
@@ -26,7 +28,7 @@ func (r *Rule) InHindsight() *Rule {
 		}
 	})
 	changed := *r
-	changed.Query = expr.String()
+	changed.Query = pattern.Print(expr)
 	return &changed
 }
 

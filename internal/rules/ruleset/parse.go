@@ -17,6 +17,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
@@ -257,7 +258,7 @@ func checkRule(n *yaml.Node) error {
 		}
 	}
 	rule := rulefmt.Rule(spec)
-	if faults := rule.Validate(rulefmt.RuleNode{}, model.UTF8Validation, anyFunctions()); len(faults) > 0 {
+	if faults := rule.Validate(rulefmt.RuleNode{}, model.UTF8Validation, pattern.Parser(anyFunctions())); len(faults) > 0 {
 		return fmt.Errorf("line %d: rule %q: %w", n.Line, name, faults[0].Unwrap())
 	}
 	return nil

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/memory"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/pattern/compiler"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
@@ -170,7 +171,7 @@ func New(cfg Config) *Engine {
 		leastGain:      secondRoundCost,
 		promql: promql.NewEngine(promql.EngineOpts{
 			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
-			EnableAtModifier: true, EnableNegativeOffset: true,
+			Parser: pattern.Parser(parser.NewParser(parser.Options{})), EnableAtModifier: true, EnableNegativeOffset: true,
 			NoStepSubqueryIntervalFn: func(int64) int64 { return split.SubqueryStep },
 		}),
 	}
@@ -224,6 +225,9 @@ func (e *Engine) register(f promauto.Factory) {
 // Query answers a PromQL query.
 func (e *Engine) Query(ctx context.Context, asked Request) (*Result, error) {
 	q, req, err := e.prepareFor(ctx, asked)
+	if err == nil {
+		err = e.compile(ctx, q, req)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -244,6 +248,16 @@ func (e *Engine) Query(ctx context.Context, asked Request) (*Result, error) {
 		}
 	}
 	return e.answer(ctx, q, req)
+}
+
+// compile readies the regular expressions of a query's leaves.
+func (e *Engine) compile(ctx context.Context, q *query, req Request) error {
+	for _, part := range q.Parts {
+		if err := e.patterns.Ready(ctx, req.scope, sched.Fresh, part.Leaf.Matchers); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // answer runs a query as it is split, and counts it as demand.

@@ -218,7 +218,7 @@ func copies(template, expr string) int {
 	if all < 2 {
 		return all
 	}
-	re, err := syntax.Parse(expr, syntax.Perl)
+	re, err := pattern.Groups(expr)
 	if err != nil {
 		return all
 	}

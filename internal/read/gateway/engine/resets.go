@@ -18,6 +18,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
@@ -195,7 +196,7 @@ func (s *marker) groupOf(series labels.Labels) (group uint64) {
 func (s *collisionSearch) groupsThatReset(ctx context.Context) (groups []promql.Vector, _ error) {
 	part := s.q.Parts[s.Part]
 	g, _ := part.Grids(s.want)
-	query := fmt.Sprintf("resets(%s[%dms])", part.Asked.Selector(), g.End()-g.Start+part.Leaf.Reach)
+	query := fmt.Sprintf("resets(%s[%dms])", pattern.Escape(part.Asked.Selector()), g.End()-g.Start+part.Leaf.Reach)
 	res, err := s.e.Query(ctx, Request{Query: query, Start: g.End(), End: g.End(), Exact: true, Rule: s.req.Rule, Dashboard: s.dashboard})
 	if err != nil {
 		return nil, err
@@ -244,7 +245,7 @@ func (s *marker) markFrom(ctx context.Context, some someSeries) (_ promql.Matrix
 	source := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) { return some, nil })
 	opts := promql.NewPrometheusQueryOpts(false, time.Duration(s.req.Lookback)*time.Millisecond, nil)
 	step := time.Duration(max(s.req.Step, 1)) * time.Millisecond
-	query, err := s.e.promql.NewRangeQuery(ctx, source, opts, s.Series.String(), time.UnixMilli(s.want.Start), time.UnixMilli(s.req.End), step)
+	query, err := s.e.promql.NewRangeQuery(ctx, source, opts, pattern.Escape(s.Series.String()), time.UnixMilli(s.want.Start), time.UnixMilli(s.req.End), step)
 	if err != nil {
 		return nil, 0, err
 	}

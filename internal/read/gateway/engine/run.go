@@ -135,10 +135,8 @@ func (r *run) answerOnce(ctx context.Context) (*outcome, error) {
 // begin fixes the map and the plan, and finds each leaf's candidates. A query with no selector needs neither.
 func (r *run) begin(ctx context.Context) (err error) {
 	r.want = gridOf(r.req)
-	for _, part := range r.q.Parts {
-		if err := r.e.patterns.Ready(ctx, r.req.scope, sched.Fresh, part.Leaf.Matchers); err != nil {
-			return err
-		}
+	if err := r.e.compile(ctx, r.q, r.req); err != nil {
+		return err
 	}
 	if len(r.q.Parts)+len(r.q.Raw) > 0 {
 		if r.m, r.p, err = r.e.gatherer.Cluster(ctx); err != nil {
