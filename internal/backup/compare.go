@@ -151,7 +151,7 @@ func (c *comparison) narrowTo(ctx context.Context, p part) (err error) {
 	if err != nil || len(c.metrics) == 0 || p.external.IsEmpty() {
 		return err
 	}
-	form.Set("match[]", p.external.String())
+	form.Set("match[]", pattern.Escape(p.external.String()))
 	if own, err := c.metricNamesOf(ctx, form); err == nil { // It may be beyond the cluster's limits, and only saves time.
 		c.external = p.external
 		c.externalMetrics = own

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/backup/tsblock"
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pattern"
 )
 
 const (
@@ -163,7 +164,7 @@ const probesAtOnce = 50
 func (c *labelCheck) fetch(ctx context.Context, probes []labels.Labels) (found []labels.Labels, _ error) {
 	form := url.Values{}
 	for _, probe := range probes {
-		form.Add("match[]", c.withoutReplica(probe).String())
+		form.Add("match[]", pattern.Escape(c.withoutReplica(probe).String()))
 	}
 	err := c.look(ctx, "/api/v1/series?"+form.Encode(), &found)
 	return found, err

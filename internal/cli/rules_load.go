@@ -13,6 +13,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/rules/history"
 	"harborline.example/tidemark/internal/rules/ruleapi"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -123,7 +124,7 @@ func (r remote) seriesOf(c console, query string, at int64) (series []labels.Lab
 			Result []struct{ Metric labels.Labels }
 		}
 	}
-	form := url.Values{"query": {query}, "time": {time.UnixMilli(at).Format(time.RFC3339Nano)}, "exact": {"true"}}
+	form := url.Values{"query": {pattern.Escape(query)}, "time": {time.UnixMilli(at).Format(time.RFC3339Nano)}, "exact": {"true"}}
 	if _, err := r.fetch(c, http.MethodPost, "/api/v1/query", form, &reply); err != nil {
 		return nil, fmt.Errorf("reading what has been recorded: %w", err)
 	}
