@@ -200,3 +200,30 @@ func TestABacklogThatFillsTheNodeBetweenTwoReviewsWaits(t *testing.T) {
 		require.Positive(t, waits)
 	})
 }
+
+// A backlog that has waited has held still, so it may double as a steady metric may. It then meets the ceiling far over the limit.
+func TestABacklogWaitsAtTheCeiling(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		const perRun = limit / 2 / 30
+		n.ledger.SetRoom(Room{Counted: limit, Resident: limit * 3 / 2, Most: limit * 3 / 2})
+		work, at := of("ci", "work"), time.Now().Add(-2*time.Hour)
+		run := 0
+		send := func() map[batch.Cause]int {
+			times := []time.Time{at.Add(time.Duration(run) * 10 * time.Second)}
+			return n.write(request{src: work, from: run * perRun, to: (run + 1) * perRun, times: append(times, times[0].Add(time.Second))})
+		}
+		for ; (run+1)*perRun < limit*7/8; run++ {
+			require.Empty(t, send())
+		}
+		n.pass(5 * time.Second)
+		n.pass(5 * time.Second)
+		causes := send()
+		for ; len(causes) == 0; causes = send() {
+			run++
+		}
+		require.Greater(t, n.counted(), limit+limit/reservePart)
+		require.Zero(t, causes[batch.SeriesLimit])
+		onTime := n.write(request{src: of("ci", "work"), from: -1, times: ago(0)})
+		require.Zero(t, onTime[batch.SeriesLimit], "series that are behind cost the present none")
+	})
+}

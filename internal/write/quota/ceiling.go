@@ -16,7 +16,7 @@ type Ceiling struct{ Large, Small batch.Cause }
 // Ceiling returns the answer to a new series of some weight.
 func (l *Ledger) Ceiling(weight int64) (c Ceiling) {
 	cause := batch.SeriesLimit
-	if l.total.Counted <= l.limit+l.limit/reservePart { // The rest is ended series and samples, which will leave.
+	if !l.isFarOver(l.total.Counted - l.total.Overdue) { // The rest is ended series, backlogs and samples, which will leave.
 		cause = batch.Crowded
 	}
 	left := l.room.Most - l.total.Resident - weight
@@ -28,6 +28,8 @@ func (l *Ledger) Ceiling(weight int64) (c Ceiling) {
 	}
 	return c
 }
+
+func (l *Ledger) isFarOver(counted int64) bool { return counted > l.limit+l.limit/reservePart }
 
 // Or returns the stricter of two answers. It is no use to wait for one node while another refuses.
 func (c Ceiling) Or(other Ceiling) Ceiling {
@@ -46,23 +48,34 @@ func (l *Ledger) judgeCeiling(ask Ask, g *group, now time.Time) batch.Cause {
 	if l.isChurning(ask.Group.Tenant()) { // It stops sooner, or it would take back each place that its ended series leave.
 		weight += l.limit / familyPart
 	}
-	c := l.Ceiling(weight).Or(ask.Backups)
-	if g.Resident <= l.limit/notedPart {
-		return c.Small
+	cause := l.Ceiling(weight).Or(ask.Backups).of(g, l.limit)
+	if cause != 0 && ask.isBehind(now) {
+		switch { // It is refused only if it would have been on time.
+		case l.mayWait(counted, ask, now), l.mayWait(resident, ask, now):
+			cause = batch.Crowded
+		case l.isFarOver(l.total.Counted):
+			cause = batch.SeriesLimit
+		}
 	}
-	if c.Large == batch.SeriesLimit {
+	if cause == batch.SeriesLimit && !g.isSmall(l.limit) {
 		l.noteRefusal(counted, ask, g, now)
+	}
+	return cause
+}
+
+func (g *group) isSmall(limit int64) bool { return g.Resident <= limit/notedPart }
+
+// of returns the answer to a series of a group.
+func (c Ceiling) of(g *group, limit int64) batch.Cause {
+	if g.isSmall(limit) {
+		return c.Small
 	}
 	return c.Large
 }
 
 // judgeStream is for a new stream of a live series. It has no weight, so only the ceiling stops it.
 func (l *Ledger) judgeStream(ask Ask, g *group, now time.Time) batch.Cause {
-	c := l.Ceiling(ask.Weight).Or(ask.Backups)
-	cause := c.Large
-	if g.Resident <= l.limit/notedPart {
-		cause = c.Small
-	}
+	cause := l.Ceiling(ask.Weight).Or(ask.Backups).of(g, l.limit)
 	switch {
 	case cause == 0:
 		return 0
