@@ -177,7 +177,6 @@ func (sh *Shard) freeze(room *liveSet) (*capture, error) {
 	sh.frozen = sh.extras
 	sh.extras = nil
 	sh.sourceKeys = nil
-	sh.scattered = 0
 	return c, nil
 }
 

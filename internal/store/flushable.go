@@ -38,12 +38,10 @@ func emptyExtraBytes() int64 {
 	return int64(unsafe.Sizeof(head.Extra{})) + MapBytes[segment.Key, *head.Extra]()
 }
 
-// countExtra follows the addition of samples of some size to e, whose extraBytes were before. It returns what it took beyond that size.
-func (sh *Shard) countExtra(e *head.Extra, before, size int64) int64 {
-	overhead := extraBytes(e) - before - size
+// countExtra follows the addition of samples of some size to e, whose extraBytes were before.
+func (sh *Shard) countExtra(e *head.Extra, before, size int64) {
 	sh.unflushed += size
-	sh.counts.overhead += overhead
-	return overhead
+	sh.counts.overhead += extraBytes(e) - before - size
 }
 
 // appendHistogram stores a histogram that is later than its series' other samples.

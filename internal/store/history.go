@@ -156,7 +156,7 @@ func (sh *Shard) insertRun(s *series, slot uint32, run []batch.Float) {
 		times[i] = f.T
 		values[i] = f.V
 	}
-	sh.scattered += sh.countExtra(e, before, lateSampleBytes*int64(len(run)-1))
+	sh.countExtra(e, before, lateSampleBytes*int64(len(run)-1))
 	in := segment.Range{MinT: run[0].T, MaxT: run[len(run)-1].T}
 	if s.is(aStream) {
 		c := sh.replicas.Of(slot)

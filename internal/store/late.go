@@ -188,7 +188,7 @@ func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra,
 func (sh *Shard) storeLate(e *head.Extra, t int64, v float64, h *histogram.FloatHistogram) {
 	before := extraBytes(e)
 	size := lateSampleBytes + int64(e.Insert(t, v, h))
-	sh.scattered += sh.countExtra(e, before, size)
+	sh.countExtra(e, before, size)
 }
 
 // noteLate tells readers that a series has changed at a time that is not later than its newest.

@@ -209,7 +209,7 @@ func (s *Store) Shards() (ids []cluster.ShardID, err error) {
 func (s *Store) Stats() (u Usage) {
 	for _, sh := range s.openShards() {
 		one := sh.Usage()
-		u = Usage{u.Series + one.Series, u.Streams + one.Streams, u.Weight + one.Weight, u.Files + one.Files, u.Bytes + one.Bytes, u.Samples + one.Samples, u.Unflushed + one.Unflushed, u.Scattered + one.Scattered, u.Retired + one.Retired}
+		u = Usage{u.Series + one.Series, u.Streams + one.Streams, u.Weight + one.Weight, u.Files + one.Files, u.Bytes + one.Bytes, u.Samples + one.Samples, u.Unflushed + one.Unflushed, u.Retired + one.Retired}
 	}
 	return u
 }

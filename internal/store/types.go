@@ -121,6 +121,5 @@ type Usage struct {
 	Bytes     int64 // in files
 	Samples   int64 // in files
 	Unflushed int64 // bytes of samples that are in no file yet
-	Scattered int64 // bytes that keep track of the late ones among them, and which no checkpoint has begun to free
 	Retired   int64 // bytes of the series that have retired and are in no file yet
 }

@@ -159,6 +159,18 @@ func TestLateSamplesWaitForTheNodeThatLacksRoom(t *testing.T) {
 	}
 }
 
+func TestALateSampleOfEachOfManySeriesBringsACheckpoint(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, func(cfg *Config) { withMemory(cfg, crampedMemory) })
+	r.heal()
+	b, h := newBacklog(r, 40_000), r.host(0)
+	fillHeap(h)
+	require.False(t, h.series.meter.needsRelief())
+	before := h.Held(0).Position()
+	b.scrape(-1)
+	r.eventually("it has checkpointed", func() bool { return h.Held(0).Durable().Index > before.Index && !h.series.meter.needsRelief() })
+}
+
 func isShortOfMemory(out batch.Outcome) bool {
 	return out.Status == batch.Refused && strings.Contains(out.Cause, "short of memory")
 }

@@ -113,9 +113,9 @@ func holdsManyRetired(sh *store.Shard) bool {
 	return u.Retired >= max(u.Series*perLiveSeries, least)
 }
 
-// scattered returns the shards that should checkpoint to free memory. A late sample for each series takes far more of that than
-// of the log, and so does an entry that retires series.
-func (h *Host) scattered() map[*slot]bool {
+// fullOfRetired returns the shards that should checkpoint to free retired series. Those take far more memory than their entries
+// take of the log.
+func (h *Host) fullOfRetired() map[*slot]bool {
 	sizes, total := map[*slot]int64{}, int64(0)
 	allowed := h.cfg.MaxUnflushedBytes / 2
 	if h.wave() == 0 {
@@ -123,8 +123,7 @@ func (h *Host) scattered() map[*slot]bool {
 	}
 	for _, s := range h.slots.all() {
 		if sh := s.held.Load(); sh != nil {
-			usage := sh.Usage()
-			if n := usage.Scattered + usage.Retired; n > 0 {
+			if n := sh.Flushable().Retired; n > 0 {
 				sizes[s] = n
 				total += n
 			}
@@ -138,10 +137,10 @@ func (h *Host) scattered() map[*slot]bool {
 }
 
 func (h *Host) startCheckpoints() {
-	scattered := h.scattered()
+	retiring := h.fullOfRetired()
 	for _, s := range h.slots.all() {
 		b := h.log.Backlog(s.id, s.durable.Load())
-		if (!h.checkpointDue(s, b) && !scattered[s]) || h.now() < s.retryAt || !s.checkpointing.TryLock() {
+		if (!h.checkpointDue(s, b) && !retiring[s]) || h.now() < s.retryAt || !s.checkpointing.TryLock() {
 			continue
 		}
 		if s.failed {
