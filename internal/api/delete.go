@@ -22,7 +22,7 @@ const (
 
 func (s *Server) mountDeletion() {
 	for _, method := range []string{"POST ", "PUT "} {
-		s.MountForTenant(method+"/api/v1/admin/tsdb/delete_series", Admin, s.measured("delete_series", s.deleteSeries))
+		s.MountForTenant(method+"/api/v1/admin/tsdb/delete_series", Admin, Upload{s.measured("delete_series", s.deleteSeries)})
 		// A deletion rewrites the files, so it leaves no tombstones.
 		s.MountForTenant(method+"/api/v1/admin/tsdb/clean_tombstones", Admin, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.WriteHeader(http.StatusNoContent)

@@ -209,6 +209,11 @@ func (s *Server) MountAboutTenant(pattern string, scope Scope, h http.Handler) {
 
 func (s *Server) mount(pattern string, scope Scope, serves audience, h http.Handler) {
 	s.cfg.Logger.Debug("serving a route", "pattern", pattern)
+	upload, isUpload := h.(Upload)
+	if isUpload {
+		h = upload.Handler
+	}
+	hasForm := scope >= Rules && !isUpload
 	h = s.logged(pattern, scope, h)
 	guarded := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -227,7 +232,12 @@ func (s *Server) mount(pattern string, scope Scope, serves audience, h http.Hand
 		if closes && scope == Write {
 			w.Header().Del("Connection")
 		}
-		if scope != Read { // Only forms and headers have no account of their own.
+		if hasForm {
+			if err := s.readCommandForm(w, r, serves); err != nil {
+				SendError(w, err)
+				return
+			}
+		} else if scope != Read { // Only forms and headers have no account of their own.
 			intake.From(r.Context()).Pause()
 		}
 		if scope != Write && serves == anyTenant { // Writes have their own pools, and an operator must see why the process is full.

@@ -57,7 +57,7 @@ func (l importLedgers) mount(s *api.Server) {
 }
 
 func mountLedgerRoute[T any](s *api.Server, pattern string, serve func(http.ResponseWriter, *http.Request) (T, error)) {
-	s.MountForTenant(pattern, api.Admin, api.Unlogged(func(w http.ResponseWriter, r *http.Request) {
+	s.MountForTenant(pattern, api.Admin, api.Upload{Handler: api.Unlogged(func(w http.ResponseWriter, r *http.Request) {
 		switch reply, err := serve(w, r); {
 		case errors.Is(err, mirror.ErrLost):
 			w.WriteHeader(http.StatusConflict)
@@ -67,7 +67,7 @@ func mountLedgerRoute[T any](s *api.Server, pattern string, serve func(http.Resp
 			w.Header().Set("Content-Type", "application/json")
 			_ = json.NewEncoder(w).Encode(reply) // It fails only if the client has gone.
 		}
-	}))
+	})})
 }
 
 func (l importLedgers) serve(w http.ResponseWriter, r *http.Request) (saved backup.SavedLedger, _ error) {

@@ -35,9 +35,9 @@ type Routes struct {
 func (x Routes) Mount(s *api.Server) {
 	x.server = s
 	x.budget = newBudget(x.Budget, x.Memory)
-	s.MountForTenant("POST "+BackfillPath, api.Admin, handler(x.backfill))
-	s.MountForTenant("POST "+BacktestPath, api.Rules, api.Unlogged(handler(x.backtest).ServeHTTP))
-	s.MountForTenant("POST "+RestorePath+"/{namespace}", api.Admin, x.withFile(x.restoreNamespace))
+	s.MountForTenant("POST "+BackfillPath, api.Admin, api.Upload{Handler: handler(x.backfill)})
+	s.MountForTenant("POST "+BacktestPath, api.Rules, api.Upload{Handler: api.Unlogged(handler(x.backtest).ServeHTTP)})
+	s.MountForTenant("POST "+RestorePath+"/{namespace}", api.Admin, api.Upload{Handler: x.withFile(x.restoreNamespace)})
 	s.MountList("rules", x.rules)
 	s.MountList("status/rules", x.overview)
 	s.MountList("alerts", x.alerts)
@@ -46,8 +46,8 @@ func (x Routes) Mount(s *api.Server) {
 	s.MountForTenant("GET "+ConfigPath+"/{namespace}", api.Read, handler(x.getNamespace))
 	// A plain {group} would not match the name "/", which the router takes for a trailing slash.
 	s.MountForTenant("GET "+ConfigPath+"/{namespace}/{group...}", api.Read, handler(x.getGroup))
-	s.MountForTenant("PUT "+ConfigPath+"/{namespace}", api.Rules, x.withFile(x.putNamespace))
-	s.MountForTenant("POST "+ConfigPath+"/{namespace}", api.Rules, handler(x.postGroup))
+	s.MountForTenant("PUT "+ConfigPath+"/{namespace}", api.Rules, api.Upload{Handler: x.withFile(x.putNamespace)})
+	s.MountForTenant("POST "+ConfigPath+"/{namespace}", api.Rules, api.Upload{Handler: handler(x.postGroup)})
 	s.MountForTenant("DELETE "+ConfigPath+"/{namespace}", api.Rules, handler(x.deleteNamespace))
 	s.MountForTenant("DELETE "+ConfigPath+"/{namespace}/{group...}", api.Rules, handler(x.deleteGroup))
 }
