@@ -1,8 +1,8 @@
-// Package contain keeps a panic in derived work, such as a read or a summary, from ending the process. The same data
+// Package contain keeps a panic in work on some data, such as a read or a log entry, from ending the process. The same data
 // would end every replica in turn, and again at each start.
 //
-// It is not for work that changes what is stored or replicated. There a panic must end the process, whose log then
-// restores it. Code under a Guard releases its locks with defer, and returns scratch to a pool only if it has finished.
+// Whatever the work was changing must be given up afterwards, as a summary or a shard's copy can be. It is not for the
+// log or the protocol of replication, where a panic must end the process. Code under a Guard releases its locks with defer, and returns scratch to a pool only if it has finished.
 package contain
 
 import (

@@ -31,12 +31,12 @@ type scratch struct {
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
 // changes nothing. After ErrCorrupt the shard is of no more use.
 func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) error {
-	x := sh.store.scratch.Get().(*scratch)
-	defer sh.store.scratch.Put(x)
-	if err := x.batch.DecodeLazily(entry); err != nil {
-		return sh.wrap(err)
-	}
-	return sh.applyDecoded(x, pos, entry, res)
+	return sh.applyContained(func(x *scratch) error {
+		if err := x.batch.DecodeLazily(entry); err != nil {
+			return sh.wrap(err)
+		}
+		return sh.applyDecoded(x, pos, entry, res)
+	})
 }
 
 func (sh *Shard) applyDecoded(x *scratch, pos cluster.Position, entry []byte, res *batch.Result) error {

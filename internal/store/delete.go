@@ -326,17 +326,18 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 	if err != nil {
 		return err
 	}
-	sh.mu.Lock()
-	if sh.deletions.Has(d.ID) || (len(r.Keys) == 0 && d.ID == 0) { // one with an identity is recorded even if it finds nothing
+	var isRepeat bool
+	sh.reading(func() { isRepeat = sh.deletions.Has(d.ID) })
+	if isRepeat || (len(r.Keys) == 0 && d.ID == 0) { // one with an identity is recorded even if it finds nothing
+		sh.mu.Lock()
 		defer sh.mu.Unlock()
 		sh.history.Add(pos)
 		sh.fence = fence
-		if !sh.deletions.Has(d.ID) {
+		if !isRepeat {
 			sh.deleteBesideSamples(d)
 		}
 		return sh.wrap(sh.err)
 	}
-	sh.mu.Unlock()
 	return sh.remove(pos, *d, r, func(newest int64) {
 		sh.fence = fence
 		sh.noteDeleter(pos, d)
@@ -419,7 +420,19 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 		sh.superseded = p.covered(old)
 	}
 	sh.remote.Attach(files)
+	sh.adoptRewritten(pos, d, r, files, spans, newest, record)
+	if err := sh.removeFiles(old, slices.Concat(files, sh.superseded)); err != nil {
+		sh.store.log.Warn("cannot remove files that a deletion has replaced; the next start will", "shard", sh.id, "err", err)
+	}
+	return nil
+}
+
+// adoptRewritten is the part of swapIn that readers see. spans is as from liveSpans, and newest is the newest time in the old files.
+func (sh *Shard) adoptRewritten(
+	pos cluster.Position, d *batch.Deletion, r *segment.Removal, files []*shardfile.File, spans map[uint32]segment.Range, newest int64, record func(newest int64),
+) {
 	sh.mu.Lock()
+	defer sh.mu.Unlock()
 	sh.history.Add(pos)
 	sh.files = files
 	sh.arena.SetTails(nil)
@@ -454,11 +467,6 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 	sh.live.findEarliest()
 	sh.chooser.ForgetDeleted(d, r, newest)
 	sh.recount(time.Now())
-	sh.mu.Unlock()
-	if err := sh.removeFiles(old, slices.Concat(files, sh.superseded)); err != nil {
-		sh.store.log.Warn("cannot remove files that a deletion has replaced; the next start will", "shard", sh.id, "err", err)
-	}
-	return nil
 }
 
 // liveSpans returns, by slot, the ranges that the removal's live series have in some files.

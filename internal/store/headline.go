@@ -31,8 +31,13 @@ type shardLock struct {
 	latest atomic.Pointer[headline]
 }
 
-// Unlock unlocks l for writing.
+// Unlock unlocks l for writing. Deferred, it spoils the shard if its caller has panicked, before anybody can read that.
 func (l *shardLock) Unlock() {
+	if panicked := recover(); panicked != nil {
+		l.shard.spoil(panicked)
+		l.RWMutex.Unlock()
+		panic(panicked)
+	}
 	l.publish()
 	l.RWMutex.Unlock()
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/store/exemplars"
@@ -75,6 +76,7 @@ type Options struct {
 type Store struct {
 	dir, tmp string
 	log      *slog.Logger
+	guard    *contain.Guard // for entries
 	onDamage func(cluster.ShardID, error)
 	syncDir  func(string) error
 	spare    func() int64
@@ -126,6 +128,8 @@ func Open(dir string, opts Options) (*Store, error) {
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64), maxMerge: opts.MaxMergeBytes,
 	}
 	s.kept = kept.New(opts.Budget, cmp.Or(opts.MaxIndexBytes, math.MaxInt64/4))
+	s.guard = contain.NewGuard()
+	s.guard.Register(opts.Registerer, "entry")
 	s.labelSeed = maphash.MakeSeed()
 	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)
 	s.exemplarBudget = exemplars.NewBudget(opts.MaxExemplarBytes, s.exemplarKeepers)

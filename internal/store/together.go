@@ -19,18 +19,27 @@ func (sh *Shard) ApplyTogether(pos cluster.Position, entries [][]byte) (ok bool,
 	if !ok {
 		return false, nil
 	}
-	x := sh.store.scratch.Get().(*scratch)
-	defer sh.store.scratch.Put(x)
+	err = sh.applyContained(func(x *scratch) error {
+		if ok = joinFloats(x, entries, fence); !ok {
+			return nil
+		}
+		return sh.applyDecoded(x, pos, entries[len(entries)-1], nil)
+	})
+	return ok, err
+}
+
+// joinFloats leaves in x a batch with the floats of all entries. It returns false if one of them does not pass the fence.
+func joinFloats(x *scratch, entries [][]byte, fence uint64) bool {
 	b, floats := &x.batch, x.together[:0]
 	for i, entry := range entries {
 		if i+1 < len(entries) {
 			lane.PrefetchAll(entries[i+1][:min(len(entries[i+1]), 512)])
 		}
 		if b.DecodeLazily(entry) != nil || !b.Stamped || b.Stamp.Fence != fence {
-			return false, nil
+			return false
 		}
 		floats = append(floats, b.Floats...)
 	}
 	b.Floats, x.together = floats, b.Floats
-	return true, sh.applyDecoded(x, pos, entries[len(entries)-1], nil)
+	return true
 }

@@ -26,6 +26,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
@@ -97,6 +98,7 @@ type Config struct {
 // Host is a running node's write side.
 type Host struct {
 	cfg        Config
+	guard      *contain.Guard // for what is done to a request before it is logged
 	log        *wal.Log
 	origin     time.Duration // of Config.Clock
 	salt       uint32        // keeps the replicas of a shard from checkpointing together
@@ -220,6 +222,8 @@ func Start(cfg Config) (*Host, error) {
 	h.series.tick()
 	h.measureFootprint()
 
+	h.guard = contain.NewGuard()
+	h.guard.Register(cfg.Registerer, "write")
 	h.gatherer.submit = h.submit
 	h.gatherer.remind = h.reminder.set
 	cfg.Server.Receive(frameMethod, h.receive)

@@ -15,7 +15,8 @@ import (
 // preparesAtOnce leaves most of a node to its other work.
 const preparesAtOnce = 2
 
-// prepareDeletion serves batch.PrepareMethod. An error of fault.KindLimit means that the disk could not do it.
+// prepareDeletion serves batch.PrepareMethod. An error of fault.KindLimit means that the disk could not do it. One of
+// fault.KindInvalid means that the deletion must not be logged, since every copy would fail at it.
 func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) {
 	var frame batch.Frame
 	if err := frame.Decode(slices.Clone(req)); err != nil { // The work can outlast the call.
@@ -58,7 +59,11 @@ func (h *Host) prepareFrame(ctx context.Context, frame batch.Frame) ([]byte, err
 		if !ok || ctx.Err() != nil || full.Load() {
 			return nil
 		}
-		found, err := sh.PrepareDeletion(ctx, frame[i].Data)
+		var found bool
+		var err error
+		if panicked := h.guard.Run(h.cfg.Logger, func() { found, err = sh.PrepareDeletion(ctx, frame[i].Data) }); panicked != nil {
+			return fault.Invalid("%v", panicked)
+		}
 		switch {
 		case errors.Is(err, store.ErrDisk):
 			full.Store(true)

@@ -134,7 +134,10 @@ func (h *Host) admit(c *call) {
 		c.writes[i].call = c
 		if c.writes[i].merged == 0 && !c.writes[i].isEmpty {
 			c.adoptions = h.appendAdoptions(c.adoptions, c.frame[i].Shard)
-			stamped = h.prepareEntry(stamped, &c.frame[i], &c.writes[i], logFull)
+			prepare := func() { stamped = h.prepareEntry(stamped, &c.frame[i], &c.writes[i], logFull) }
+			if panicked := h.guard.Run(h.cfg.Logger, prepare); panicked != nil {
+				c.writes[i].cause = panicked.Error()
+			}
 		}
 	}
 	if c.isSteps || isNews { // Writes wait for these, after they have waited for a tick.

@@ -273,6 +273,9 @@ func (w *Writer) prepareDeletion(ctx context.Context, m *cluster.Map, e *erasure
 		if fault.KindOf(err) == fault.KindLimit {
 			failure = fmt.Errorf("node %s %w: %v", node, errNoRoom, err.Error())
 		}
+		if fault.KindOf(err) == fault.KindInvalid {
+			failure = fault.Refused("node %s cannot prepare the deletion: %v", node, err.Error())
+		}
 		for i := 0; err == nil && i < min(len(f), len(reply)); i++ {
 			found[f[i].Shard] = max(found[f[i].Shard], reply[i])
 		}
