@@ -58,3 +58,26 @@ func (sel *Selection) streamsOf(series []Series, label string) ([]Series, error)
 	}
 	return streams, nil
 }
+
+// streamOverlaps reports whether a stream has a sample in [mint, maxt], or one file has some on both sides of it. streamsOf
+// also gives streams that have none, such as the unnamed one of a pair's series.
+func (sh *Shard) streamOverlaps(stream *Series, mint, maxt int64, scratch *Samples) (bool, error) {
+	var rd reading
+	err := sh.beginInMemory(&rd, stream, mint, maxt, scratch)
+	if err != nil || len(scratch.T) > 0 {
+		return true, sh.wrap(err)
+	}
+	for _, f := range slices.Backward(rd.files) {
+		if !f.Overlaps(rd.MinT, maxt) {
+			continue
+		}
+		span := segment.NoTimes()
+		if err := f.Span(stream.key, &span); err != nil {
+			return false, sh.wrap(f.Wrap(err))
+		}
+		if span.Overlaps(rd.MinT, maxt) {
+			return true, nil
+		}
+	}
+	return false, nil
+}

@@ -257,6 +257,15 @@ func (sh *Shard) listEach(l *Listing, ms []*labels.Matcher, mint, maxt int64, sl
 			return err
 		}
 		for i := range some {
+			if some[i].ref == asStored && !l.allLive {
+				overlaps, err := sh.streamOverlaps(&some[i], mint, maxt, &scratch)
+				if err != nil {
+					return err
+				}
+				if !overlaps {
+					continue
+				}
+			}
 			if slivers[some[i].key] {
 				scratch.Reset()
 				if err := sh.Load(some[i], mint, maxt, &scratch); err != nil {
