@@ -5,9 +5,12 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/wire"
 )
 
 const (
@@ -38,11 +41,48 @@ type Event struct {
 	Begins bool
 	// Digest is equal for Events that tell their kin the same.
 	Digest uint64
+	// identity is equal for Events that are.
+	identity uint64
 
 	gap       int64 // to the replica's last value, or from its first to the next sample
 	interval  int64
 	samples   []nearSample
 	sightings []sighting
+}
+
+// Outline returns an Event that says only where it is. gap is that of its stream before it, or 0 if that is not known.
+func Outline(sc Scrape, begins bool, gap int64) Event {
+	if begins || gap <= 0 {
+		gap = KinReach
+	}
+	return Event{Scrape: sc, Begins: begins, gap: min(gap, KinReach)}
+}
+
+// IsOutline reports whether the Event lacks the samples around it. Handovers take no such Event.
+func (e Event) IsOutline() bool { return e.samples == nil }
+
+// Bytes returns about the Event's memory.
+func (e Event) Bytes() int64 {
+	bytes := unsafe.Sizeof(e) + uintptr(cap(e.samples))*unsafe.Sizeof(nearSample{}) + uintptr(cap(e.sightings))*unsafe.Sizeof(sighting{})
+	if len(e.sightings) > 0 {
+		bytes += uintptr(len(e.samples)) * unsafe.Sizeof(Scrape{})
+	}
+	return int64(bytes)
+}
+
+// Identify returns a hash that is equal for equal lists.
+func Identify(events []Event) uint64 {
+	b := make([]byte, 0, 256)
+	for i := range events {
+		e := &events[i]
+		b = strconv.AppendBool(e.append(b), e.Begins)
+		b = binary.LittleEndian.AppendUint64(binary.AppendVarint(b, e.gap), e.identity)
+	}
+	return xxhash.Sum64(b)
+}
+
+func (sc Scrape) append(b []byte) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b, sc.Replica), uint64(sc.T))
 }
 
 type nearSample struct {
@@ -69,6 +109,14 @@ func (e Event) Reach() int64 { return min(5*e.gap+2*(batchDelay+longestScrape), 
 
 // Near returns how far from the Event its Markers and sightings can lie.
 func (e Event) Near() int64 { return min(e.Reach()/2, LongestDelay) }
+
+// MostSkew returns a bound on skew that holds for an outline too.
+func (e Event) MostSkew() int64 {
+	if e.Begins {
+		return 0
+	}
+	return Skew(e.gap)
+}
 
 // skew returns how far from the Event its scrape can lie.
 func (e Event) skew() int64 {
@@ -97,7 +145,8 @@ func (e *Event) findInterval(streams []Stream) int64 {
 }
 
 // Events returns those of a series in [from, to], ascending in time. It takes over any that are among some which still hold.
-func (c *Chooser) Events(streams []Stream, zeroFails bool, from, to int64, holding []Event) (events []Event) {
+// Of the others it gives only an outline if matters, which may be nil, returns false for that.
+func (c *Chooser) Events(streams []Stream, zeroFails bool, from, to int64, holding []Event, matters func(Event) bool) (events []Event) {
 	for _, s := range streams {
 		if !s.HasEvents() {
 			continue
@@ -108,21 +157,22 @@ func (c *Chooser) Events(streams []Stream, zeroFails bool, from, to int64, holdi
 			if !ok {
 				continue
 			}
-			if k, holds := slices.BinarySearchFunc(holding, e, compareEvents); holds {
+			if k, holds := slices.BinarySearchFunc(holding, e, CompareEvents); holds {
 				events = append(events, holding[k])
-			} else if c.describe(&e, streams, zeroFails) {
+			} else if (matters != nil && !matters(e)) || c.describe(&e, streams, zeroFails) {
 				events = append(events, e)
 			}
 		}
 	}
-	slices.SortFunc(events, compareEvents)
+	slices.SortFunc(events, CompareEvents)
 	return events
 }
 
 // HasEvents reports whether the stream is a named replica's.
 func (s Stream) HasEvents() bool { return s.Role == Sent && s.Replica != 0 }
 
-func compareEvents(a, b Event) int {
+// CompareEvents gives the order of Events.
+func CompareEvents(a, b Event) int {
 	return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(a.Replica, b.Replica))
 }
 
@@ -155,9 +205,10 @@ func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
 	for i, s := range around {
 		around[i] = s.around(e.T, e.Reach(), mostEventSamples/len(around))
 	}
+	samples := make([]nearSample, 0, mostEventSamples)
 	add := func(s nearSample) {
 		if max(s.T-e.T, e.T-s.T) <= e.Near() {
-			e.samples = append(e.samples, s)
+			samples = append(samples, s)
 		}
 	}
 	for _, run := range c.Choose([][]Stream{around}, zeroFails)[0] {
@@ -171,10 +222,12 @@ func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
 			add(nearSample{Scrape: Scrape{tr.Replica, t}, isMarker: tr.kinds[i] == marker, shown: tr.shown[i]})
 		}
 	}
-	sortByTime(e.samples)
+	sortByTime(samples)
+	e.samples = append(make([]nearSample, 0, len(samples)), samples...)
 	e.interval = e.findInterval(around)
 	e.findSightings()
 	e.Digest = e.digest()
+	e.identity = e.identify()
 	return true
 }
 
@@ -191,43 +244,43 @@ func (s Stream) around(t, reach int64, eachSide int) Stream {
 
 func (e *Event) findSightings() {
 	const eachSide = 2
-	var shown []int
+	values := make([]Scrape, 0, len(e.samples))
+	shown := make([]int, 0, mostEventSamples) // in values
 	earlier := 0
-	for i, s := range e.samples {
+	for _, s := range e.samples {
 		if s.shown && !s.isMarker {
-			shown = append(shown, i)
+			shown = append(shown, len(values))
+		}
+		if !s.isMarker {
+			values = append(values, s.Scrape)
 		}
 		if s.T < e.T {
 			earlier = len(shown)
 		}
 	}
-	for _, i := range shown[max(earlier-eachSide, 0):min(earlier+eachSide, len(shown))] {
-		e.sight(i)
+	shown = shown[max(earlier-eachSide, 0):min(earlier+eachSide, len(shown))]
+	e.sightings = make([]sighting, len(shown))
+	for k, i := range shown {
+		e.sightings[k] = sighting{Scrape: values[i], had: values[:i:i]}
 	}
-}
-
-func (e *Event) sight(i int) {
-	seen := sighting{Scrape: e.samples[i].Scrape}
-	for _, s := range e.samples[:i] {
-		if !s.isMarker {
-			seen.had = append(seen.had, s.Scrape)
-		}
-	}
-	e.sightings = append(e.sightings, seen)
 }
 
 func (e *Event) digest() uint64 {
-	b := make([]byte, 0, 256)
-	add := func(sc Scrape) { b = binary.AppendVarint(binary.AppendUvarint(b, uint64(sc.Replica)), sc.T) }
-	add(e.Scrape)
-	b = strconv.AppendBool(b, e.Begins)
+	b := strconv.AppendBool(e.append(make([]byte, 0, 1024)), e.Begins)
 	b = binary.AppendVarint(b, e.skew())
 	for _, s := range e.sightings {
-		add(s.Scrape)
-		b = binary.AppendUvarint(b, uint64(len(s.had)))
+		b = binary.AppendUvarint(s.append(b), uint64(len(s.had)))
 		for _, sc := range s.had {
-			add(sc)
+			b = sc.append(b)
 		}
+	}
+	return xxhash.Sum64(b)
+}
+
+func (e *Event) identify() uint64 {
+	b := binary.AppendVarint(make([]byte, 0, 1024), e.interval)
+	for _, s := range e.samples {
+		b = wire.AppendBool(wire.AppendBool(wire.AppendBool(s.append(b), s.isMarker), s.shown), s.delayed)
 	}
 	return xxhash.Sum64(b)
 }

@@ -20,7 +20,7 @@ func markersOfKin(kin [][]Stream, zeroFails bool) [][]Marker {
 		for rank := range streams {
 			streams[rank].Replica = uint32(rank + 1)
 		}
-		events[i] = new(Chooser).Events(streams, zeroFails, math.MinInt64, math.MaxInt64, nil)
+		events[i] = new(Chooser).Events(streams, zeroFails, math.MinInt64, math.MaxInt64, nil, nil)
 	}
 	handovers := FindHandovers(slices.Concat(events...))
 	markers := make([][]Marker, len(kin))

@@ -3,16 +3,21 @@ package pairs
 import (
 	"unsafe"
 
-	"harborline.example/tidemark/internal/store/turn"
+	"harborline.example/tidemark/internal/store/dedup"
 )
 
-// Bytes returns about what the choices among so many live streams take, if they come in pairs.
+// Bytes returns about what the choices among so many live streams take. It has all the room for events, whatever is in use.
 func (st *State) Bytes(streams int) int64 {
 	const (
-		pointer   = int(unsafe.Sizeof(uintptr(0)))
-		perStream = int(unsafe.Sizeof(Choice{})/FreeStreams + unsafe.Sizeof(stream{}) + unsafe.Sizeof(turn.List{}[0]))
-		perKin    = int(unsafe.Sizeof(kinList{})) + 4*pointer
-		perFamily = int(unsafe.Sizeof(histogramState{})) + 5*pointer
+		pointer   = int64(unsafe.Sizeof(uintptr(0)))
+		perSeries = int64(unsafe.Sizeof(Choice{})) + eventBytesPerSeries
+		perStream = int64(unsafe.Sizeof(stream{}))
+		perKin    = int64(unsafe.Sizeof(kinList{})) + 4*pointer
+		perFamily = int64(unsafe.Sizeof(histogramState{})) + 5*pointer
+		perPace   = int64(unsafe.Sizeof(dedup.Pace{}))
 	)
-	return int64(cap(st.choices)*pointer + streams*perStream + len(st.kin)*perKin + len(st.histograms)*perFamily)
+	bytes := int64(cap(st.choices))*pointer + st.series*perSeries + int64(streams)*perStream
+	bytes += int64(len(st.kin))*perKin + st.logBytes
+	bytes += int64(len(st.histograms))*perFamily + st.buckets*pointer
+	return bytes + st.paces*perPace + st.turnBytes
 }

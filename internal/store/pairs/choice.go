@@ -19,8 +19,6 @@ import (
 const (
 	// NoSlot stands for a stream that is not live.
 	NoSlot = math.MaxUint32
-	// maxTurns bounds a series' memory. Reads choose again where older turns have been dropped.
-	maxTurns = 64
 	// The buckets of a histogram that exceeds either of these are chosen one by one. Choosing them together takes work
 	// in proportion to the product.
 	maxBuckets, maxReplicas = 512, 32
@@ -217,20 +215,22 @@ func (ch *Chooser) Revive(slot uint32, retired *Choice) {
 	s := ch.shard.At(slot)
 	c := newChoice(s, ch.StillValid(s.Key, retired.turns))
 	c.streams = slices.Clone(retired.streams)
-	ch.addChoice(ch.shard, slot, c)
+	ch.addChoice(ch.shard, slot, c, s.Newest)
 	ch.reachMovedMarkers(ch.shard, c)
 }
 
-// addChoice makes a live series one with replicas.
-func (st *State) addChoice(live Live, slot uint32, c *Choice) {
+// addChoice makes a live series one with replicas. Those have sent no sample of it after sentUntil.
+func (st *State) addChoice(live Live, slot uint32, c *Choice, sentUntil int64) {
 	live.MarkReplicated(slot)
 	st.setChoice(slot, c)
 	c.slot = slot
 	c.dropExpired(st.names)
 	c.zeroFails = dedup.ZeroFails(live.Value(slot, segment.NameLabel))
+	c.turns = st.holdTurns(c.turns)
 	c.findLead()
+	st.series++
 	lset := live.Labels(slot)
-	st.joinKin(c, kinKey(lset), live.At(slot).Newest)
+	st.joinKin(c, kinKey(lset), sentUntil, live.RetiredUntil())
 	if !lset.Has(model.BucketLabel) {
 		return
 	}
@@ -241,6 +241,7 @@ func (st *State) addChoice(live Live, slot uint32, c *Choice) {
 	if st.histograms[key] == nil {
 		st.histograms[key] = &histogramState{key: key, retiredUntil: live.RetiredUntil()}
 	}
+	st.buckets++
 	c.histogram = st.histograms[key]
 	c.place = int32(len(c.histogram.buckets))
 	c.histogram.buckets = append(c.histogram.buckets, c)
@@ -278,7 +279,7 @@ func (st *State) addStream(live Live, slot uint32) bool {
 func (ch *Chooser) BeginStream(seriesSlot, slot uint32) {
 	s := ch.shard.At(seriesSlot)
 	if ch.ofSeries(seriesSlot) == nil {
-		ch.addChoice(ch.shard, seriesSlot, newChoice(s, turn.Always(turn.Unnamed)))
+		ch.addChoice(ch.shard, seriesSlot, newChoice(s, turn.Always(turn.Unnamed)), segment.NoSamples)
 		ch.joinHistogram(ch.choices[seriesSlot])
 	}
 	c := ch.choices[seriesSlot]
@@ -312,7 +313,11 @@ func (ch *Chooser) EndSeries(slot uint32) *Choice {
 	c := ch.choices[slot]
 	ch.choices[slot] = nil
 	ch.leaveKin(c)
+	ch.releaseTurns(c.turns)
+	ch.setPace(c, nil)
+	ch.series--
 	if h := c.histogram; h != nil {
+		ch.buckets--
 		last := len(h.buckets) - 1
 		h.buckets[c.place] = h.buckets[last]
 		h.buckets[c.place].place = c.place
@@ -380,6 +385,16 @@ func (ch *Chooser) Note(c *Choice, slot uint32, t int64, v float64, appended boo
 	return false
 }
 
+func (st *State) setPace(c *Choice, pace *dedup.Pace) {
+	if c.pace != nil {
+		st.paces--
+	}
+	if pace != nil {
+		st.paces++
+	}
+	c.pace = pace
+}
+
 // takeGap reports whether a settled series stays so when its lead appends after a gap.
 func (c *Choice) takeGap(gap int64) bool {
 	if c.pace != nil {
@@ -439,16 +454,16 @@ func (ch *Chooser) ForgetDeleted(d *batch.Deletion, r *segment.Removal, shardNew
 // forgetTurns makes the turns of a live family Unknown in some ranges. It tells no reader.
 func (ch *Chooser) forgetTurns(c *Choice, zones []segment.Range) {
 	for member := range c.family {
-		member.turns = member.turns.ForgetEnds()
+		turns := member.turns.ForgetEnds()
 		for _, z := range zones {
-			member.turns = member.turns.Replace(z.MinT, z.MaxT, turn.Always(turn.Unknown)).Trim(maxTurns)
+			turns = turns.Replace(z.MinT, z.MaxT, turn.Always(turn.Unknown))
 			member.newest = max(member.newest, min(z.MaxT, ch.shard.At(member.slot).Newest))
 		}
 		member.changes++
 		member.gap = 0
 		member.settled = false
 		member.withdrawn = true
-		member.findLead()
+		ch.setTurns(member, turns)
 	}
 }
 

@@ -37,8 +37,7 @@ func (ch *Chooser) NoteHigherFloor() {
 		if c.settled || c.newest >= TurnsHoldFrom(*ch.floor) {
 			continue
 		}
-		c.turns = ch.Unexpired(c.turns, c.newest)
-		c.findLead()
+		ch.setTurns(c, ch.Unexpired(c.turns, c.newest))
 		c.withdrawn = true
 		m := ch.liveMember(c)
 		if m.life.MaxT >= *ch.floor && !ch.endsWithValue(&m) {

@@ -14,14 +14,14 @@ import (
 
 // Where a series shows a stale marker can depend on the dedup.Events of its kin, which may be written before it or after.
 // So a choice looks for their handovers (kin_handovers.go), and an entry that has changed one checks the series in it (kin_review.go).
-// This file finds a series' kin.
+// Both pass over the events that can be in none (kin_scrapes.go), and keep the others for a while (kin_events.go). This file finds a series' kin.
 
 // kinList is the live series of one kin, descending by changedUntil. So a look at the newest scrape passes over those that merely go on.
 type kinList struct {
 	key  uint64
 	head *Choice
-	// No later scrape has a stale marker or a beginning of any of the series, and none after handedUntil has both.
-	markedUntil, begunUntil, handedUntil int64
+	size int32
+	kinScrapes
 }
 
 // kinship is a live series' place among its kin.
@@ -29,8 +29,9 @@ type kinship struct {
 	list           *kinList // nil if the series has no kin
 	previous, next *Choice
 	changedUntil   int64 // it has no later dedup.Event
+	reachedUntil   int64 // no append after this can change one
 	// events has all those in the range listed. Looking at them loads no sample.
-	events []dedup.Event
+	events *eventList
 	listed segment.Range
 }
 
@@ -42,8 +43,8 @@ func kinKey(lset labels.Labels) uint64 {
 	return max(segment.KeyOf(kin).Lo, 1)
 }
 
-// joinKin takes in a series that has become live. Of its samples up to newest, nothing is known.
-func (st *State) joinKin(c *Choice, key uint64, newest int64) {
+// joinKin takes in a series that has become live. Of its events up to newest nothing is known, nor of a new kin's up to retiredUntil.
+func (st *State) joinKin(c *Choice, key uint64, newest, retiredUntil int64) {
 	if key == 0 {
 		return
 	}
@@ -51,11 +52,15 @@ func (st *State) joinKin(c *Choice, key uint64, newest int64) {
 		st.kin = map[uint64]*kinList{}
 	}
 	if st.kin[key] == nil {
-		st.kin[key] = &kinList{key: key, markedUntil: segment.NoSamples, begunUntil: segment.NoSamples, handedUntil: segment.NoSamples}
+		st.kin[key] = &kinList{key: key, kinScrapes: doubtedScrapes(retiredUntil)}
 	}
-	c.kin = kinship{list: st.kin[key], changedUntil: newest}
+	c.kin = kinship{list: st.kin[key], changedUntil: newest, reachedUntil: segment.NoSamples}
 	c.kin.list.push(c)
+	c.kin.list.size++
 	st.doubtEvents(c, newest)
+	if newest == segment.NoSamples { // Its place in the list may have raised changedUntil.
+		c.kin.listed = segment.AllTimes()
+	}
 }
 
 func (st *State) leaveKin(c *Choice) {
@@ -65,7 +70,9 @@ func (st *State) leaveKin(c *Choice) {
 	}
 	st.forgetEvents(c)
 	l.remove(c)
+	l.size--
 	if l.head == nil {
+		st.logBytes -= l.log.bytes()
 		delete(st.kin, l.key)
 	}
 	c.kin = kinship{listed: segment.NoTimes()}
@@ -93,38 +100,22 @@ func (l *kinList) remove(c *Choice) {
 	}
 }
 
-// noteChange says that a series may have new stale markers or beginnings in a range. Their scrapes lie within skew of it.
-func (l *kinList) noteChange(c *Choice, in segment.Range, skew int64, marked, begun bool) {
-	if in.MaxT > c.kin.changedUntil {
+// noteChange says that a series may have new events up to a time.
+func (l *kinList) noteChange(c *Choice, until int64) {
+	c.kin.reachedUntil = max(c.kin.reachedUntil, segment.Instant(until).Widened(dedup.KinReach).MaxT)
+	if until > c.kin.changedUntil {
 		l.remove(c)
-		c.kin.changedUntil = in.MaxT
+		c.kin.changedUntil = until
 		l.push(c)
-	}
-	in = in.Widened(skew)
-	if marked {
-		l.markedUntil = max(l.markedUntil, in.MaxT)
-	}
-	if begun {
-		l.begunUntil = max(l.begunUntil, in.MaxT)
-	}
-	if both := min(l.markedUntil, l.begunUntil, in.MaxT); both >= in.MinT {
-		l.handedUntil = max(l.handedUntil, both)
 	}
 }
 
 // doubtEvents says that a live series with kin may have any events up to a time.
 func (st *State) doubtEvents(c *Choice, until int64) {
-	c.kin.list.noteChange(c, segment.Range{MinT: math.MinInt64, MaxT: until}, dedup.LongestSkew, true, true)
+	c.kin.list.noteChange(c, until)
+	c.kin.list.doubt(segment.Range{MinT: math.MinInt64, MaxT: until})
 	st.forgetEvents(c)
 }
-
-// mayHandOver reports whether a kin may have a handover from a time on. l is nil if none of it is live. The caller holds the lock.
-func (ch *Chooser) mayHandOver(l *kinList, from int64) bool {
-	return from <= ch.shard.RetiredUntil() || ch.mayBeginAtFloor(from) || (l != nil && from <= l.handedUntil)
-}
-
-// mayBeginAtFloor reports whether a stream may have a beginning from a time on because its earlier samples have expired.
-func (ch *Chooser) mayBeginAtFloor(from int64) bool { return from <= *ch.floor+dedup.KinReach }
 
 // loadAlone makes f one series, and reads its streams in a range.
 func (f *family) loadAlone(m member, in segment.Range) error {

@@ -1,7 +1,6 @@
 package pairs
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -36,58 +35,11 @@ func (ch *Chooser) searchKin(locked bool, key uint64, lset labels.Labels) kinSea
 	return kinSearch{ch.newFamily(locked), key, lset}
 }
 
-// testimony is what events tell a kin.
-type testimony struct{ kin, digest uint64 }
-
-// listEvents replaces those that a live series lists. It returns the times at which the listed events of its kin now tell something else.
-func (st *State) listEvents(c *Choice, events []dedup.Event, listed segment.Range) segment.Range {
-	news := segment.NoTimes()
-	if st.witnesses == nil && len(events) > 0 {
-		st.witnesses = map[testimony]int{}
-	}
-	for _, e := range events {
-		told := testimony{c.kin.list.key, e.Digest}
-		st.witnesses[told]++
-		if st.witnesses[told] == 1 {
-			news = news.Hull(segment.Instant(e.T))
-		}
-	}
-	for _, e := range c.kin.events {
-		told := testimony{c.kin.list.key, e.Digest}
-		st.witnesses[told]--
-		if st.witnesses[told] == 0 {
-			delete(st.witnesses, told)
-			news = news.Hull(segment.Instant(e.T))
-		}
-	}
-	c.kin.events = events
-	c.kin.listed = listed
-	return news
-}
-
-func (st *State) forgetEvents(c *Choice) {
-	st.listEvents(c, nil, segment.Range{MinT: c.kin.changedUntil + 1, MaxT: math.MaxInt64})
-}
-
-// listsEvents reports whether a series lists all its events in a range. The caller holds the lock.
-func (ch *Chooser) listsEvents(c *Choice, in segment.Range) bool {
-	return c.kin.listed.MinT <= in.MinT && in.MaxT <= c.kin.listed.MaxT && !ch.mayBeginAtFloor(in.MinT)
-}
-
-func eventsWithin(events []dedup.Event, in segment.Range) []dedup.Event {
-	from, _ := slices.BinarySearchFunc(events, in.MinT, func(e dedup.Event, t int64) int { return cmp.Compare(e.T, t) })
-	to := from
-	for to < len(events) && events[to].T <= in.MaxT {
-		to++
-	}
-	return events[from:to]
-}
-
 // eventsOf returns those of a series in a range.
 func (k kinSearch) eventsOf(m member, in segment.Range) (events []dedup.Event, err error) {
 	isListed := false
 	if m.live() {
-		k.inMemory(func() { events, isListed = m.choice.kin.events, k.ch.listsEvents(m.choice, in) })
+		k.inMemory(func() { events, isListed = m.choice.kin.events.all(), k.ch.listsEvents(m.choice, in) })
 	}
 	switch {
 	case isListed:
@@ -98,8 +50,7 @@ func (k kinSearch) eventsOf(m member, in segment.Range) (events []dedup.Event, e
 	default:
 		before := k.work
 		if m.live() {
-			_, err = k.relist(m, in, nil)
-			events = m.choice.kin.events
+			events, _, err = k.relist(m, in, nil)
 		} else {
 			events, err = k.loadEvents(m, in, nil)
 		}
@@ -108,17 +59,22 @@ func (k kinSearch) eventsOf(m member, in segment.Range) (events []dedup.Event, e
 	return eventsWithin(events, in), err
 }
 
-// relist makes a live series list its events in a range, and around it for the next writes. It returns what listEvents does.
-func (k kinSearch) relist(m member, in segment.Range, holding []dedup.Event) (news segment.Range, _ error) {
+// relist makes a live series list its events in a range, and around it for the next writes. It returns them, and what listEvents does.
+func (k kinSearch) relist(m member, in segment.Range, holding []dedup.Event) (_ []dedup.Event, news segment.Range, _ error) {
 	in = segment.Range{MinT: in.Widened(dedup.KinReach).MinT, MaxT: in.Widened(dedup.Reach).MaxT}
 	events, err := k.loadEvents(m, in, holding)
 	if err != nil {
-		return segment.NoTimes(), err
+		return nil, segment.NoTimes(), err
 	}
 	if in.MaxT >= m.life.MaxT {
 		in.MaxT = math.MaxInt64
+		reached := segment.Instant(in.MinT).Widened(dedup.KinReach) // by any earlier event
+		for _, e := range events {
+			reached = reached.Hull(segment.Instant(e.T).Widened(e.Reach()))
+		}
+		m.choice.kin.reachedUntil = min(m.choice.kin.reachedUntil, reached.MaxT)
 	}
-	return k.ch.listEvents(m.choice, events, in), nil
+	return events, k.ch.listEvents(m.choice, events, in), nil
 }
 
 func (k kinSearch) loadEvents(m member, in segment.Range, holding []dedup.Event) ([]dedup.Event, error) {
@@ -134,11 +90,17 @@ func (k kinSearch) loadEvents(m member, in segment.Range, holding []dedup.Event)
 	if err := k.loadFrom(needed.MinT, needed); err != nil {
 		return nil, err
 	}
+	matters := func(outline dedup.Event) (may bool) {
+		k.inMemory(func() { may = k.ch.mayBeInHandover(k.ch.kin[k.key], outline) })
+		if may {
+			k.work += eventWork
+		}
+		return may
+	}
 	var events []dedup.Event
 	err := k.withinBudget(func() {
-		events = k.chooser.Events(k.streams[0], dedup.ZeroFails(k.lset.Get(segment.NameLabel)), in.MinT, in.MaxT, holding)
+		events = k.chooser.Events(k.streams[0], dedup.ZeroFails(k.lset.Get(segment.NameLabel)), in.MinT, in.MaxT, holding, matters)
 	})
-	k.work += eventWork * len(events)
 	return events, err
 }
 
@@ -149,7 +111,7 @@ func (k kinSearch) markersOf(m member, in segment.Range) (markers []dedup.Marker
 		return nil, false, err
 	}
 	for _, e := range events {
-		if !in.Widened(e.Near()).Overlaps(e.T, e.T) {
+		if e.IsOutline() || !in.Widened(e.Near()).Overlaps(e.T, e.T) {
 			continue
 		}
 		handovers, err := k.handoversAround(e.T)
@@ -223,7 +185,7 @@ func (k kinSearch) findHandovers(in segment.Range) (dedup.Handovers, error) {
 			return nil, err
 		}
 		for _, e := range events {
-			if !told[e.Digest] {
+			if !e.IsOutline() && !told[e.Digest] {
 				told[e.Digest] = true
 				all = append(all, e)
 			}

@@ -2,6 +2,7 @@ package pairs
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -28,43 +29,57 @@ type kinReview struct {
 // noteKinSamples follows each sample of a series with kin, or a run of like ones. own is their stream, unless they are known to be no
 // dedup.Event. The other arguments are those of Note.
 func (ch *Chooser) noteKinSamples(c *Choice, own *stream, in segment.Range, v float64, appended bool, gap int32) {
-	w := kinWrite{Range: in, choice: c}
-	mayBeEvent := false
-	if own != nil {
-		isMarker := value.IsStaleNaN(v)
-		goesOn := !own.mayHaveEnded && 0 < gap && gap <= dedup.KinReach
-		if appended {
-			own.mayHaveEnded = isMarker
-		} else { // It decides whether the next sample is an event.
-			w.MaxT = min(w.Widened(dedup.KinReach).MaxT, ch.shard.At(own.slot).Newest)
-			w.late = true
-		}
-		mayBeEvent = w.late || isMarker || !goesOn
-		if mayBeEvent {
-			var skew int64
-			if w.late || (isMarker && gap <= 0) {
-				skew = dedup.LongestSkew
-			} else if isMarker {
-				skew = dedup.Skew(int64(gap))
-			}
-			c.kin.list.noteChange(c, w.Range, skew, isMarker || w.late, w.late || !isMarker)
-		}
-	}
+	w, l := kinWrite{Range: in, choice: c}, c.kin.list
+	outline, mayBeEvent := ch.noteOwnEvents(&w, own, value.IsStaleNaN(v), appended, gap)
 	near := w.Widened(dedup.KinReach)
+	if w.MinT > c.kin.reachedUntil && !ch.mayBeginAtFloor(near.MinT) {
+		ch.dropEventsBefore(c, near.MinT)
+		return
+	}
 	near.MinT = max(near.MinT, ch.shard.At(c.slot).Oldest)
+	changesNone := !w.late && ch.listsEvents(c, near) && !slices.ContainsFunc(eventsWithin(c.kin.events.all(), near), w.mayChange)
 	switch {
-	case !mayBeEvent && ch.listsEvents(c, near) && !slices.ContainsFunc(eventsWithin(c.kin.events, near), w.reaches):
-		if n := len(c.kin.events); n > 0 && c.kin.events[n-1].T < near.MinT { // They are seldom needed again.
-			ch.listEvents(c, nil, segment.Range{MinT: near.MinT, MaxT: c.kin.listed.MaxT})
-		}
-	case !ch.mayHandOver(c.kin.list, near.Widened(dedup.LongestSkew).MinT):
+	case changesNone && !mayBeEvent:
+		ch.dropEventsBefore(c, near.MinT)
+	case changesNone && l.log != nil && !ch.mayBeInHandover(l, outline): // Or the kin's next handover would have to load all its series.
+		ch.listOutline(c, outline)
+	case !ch.mayHandOver(l, near.Widened(dedup.LongestSkew).MinT):
 		ch.forgetEvents(c)
 	default:
 		ch.kinWrites = appendKinWrite(ch.kinWrites, w)
 	}
 }
 
-func (w kinWrite) reaches(e dedup.Event) bool { return w.Widened(e.Reach()).Overlaps(e.T, e.T) }
+// noteOwnEvents tells a kin of the events that a write may have made. Unless w is late afterwards, there is at most the one returned.
+func (ch *Chooser) noteOwnEvents(w *kinWrite, own *stream, isMarker, appended bool, gap int32) (_ dedup.Event, mayBeEvent bool) {
+	if own == nil {
+		return dedup.Event{}, false
+	}
+	goesOn := !own.mayHaveEnded && 0 < gap && gap <= dedup.KinReach
+	if appended {
+		own.mayHaveEnded = isMarker
+	} else { // It decides whether the next sample is an event.
+		w.MaxT = min(w.Widened(dedup.KinReach).MaxT, ch.shard.At(own.slot).Newest)
+		w.late = true
+	}
+	if !w.late && !isMarker && goesOn {
+		return dedup.Event{}, false
+	}
+	l := w.choice.kin.list
+	l.noteChange(w.choice, w.MaxT)
+	if w.late {
+		l.doubt(w.Range)
+		return dedup.Event{}, true
+	}
+	e := dedup.Outline(dedup.Scrape{Replica: uint32(own.replica), T: w.MinT}, !isMarker, int64(gap)) // The rest of a run follows values.
+	ch.noteEvent(l, e)
+	return e, true
+}
+
+// mayChange reports whether the write can change what an event tells its kin.
+func (w kinWrite) mayChange(e dedup.Event) bool {
+	return !e.IsOutline() && w.Widened(e.Reach()).Overlaps(e.T, e.T)
+}
 
 // appendKinWrite joins w to the last of the list, if that is of the same series.
 func appendKinWrite(list []kinWrite, w kinWrite) []kinWrite {
@@ -116,12 +131,14 @@ func (ch *Chooser) relistWritten(w kinWrite) (changed, news segment.Range) {
 	m := ch.liveMember(c)
 	near := w.Widened(dedup.KinReach)
 	near.MinT = max(near.MinT, m.life.MinT)
-	old, wasListed := c.kin.events, ch.listsEvents(c, near)
-	holding := slices.DeleteFunc(slices.Clone(old), func(e dedup.Event) bool { return w.reaches(e) || ch.mayBeginAtFloor(e.T) })
+	old, wasListed := c.kin.events.all(), ch.listsEvents(c, near)
+	holding := slices.DeleteFunc(slices.Clone(old), func(e dedup.Event) bool {
+		return e.IsOutline() || w.mayChange(e) || ch.mayBeginAtFloor(e.T)
+	})
 
 	search := ch.searchKin(true, c.kin.list.key, ch.labelsOf(m))
 	defer search.release()
-	news, err := search.relist(m, near, holding)
+	events, news, err := search.relist(m, near, holding)
 	ch.work += search.work
 	if err != nil {
 		if !isLeftToReads(err) {
@@ -131,8 +148,8 @@ func (ch *Chooser) relistWritten(w kinWrite) (changed, news segment.Range) {
 		return near, near
 	}
 	changed = segment.NoTimes()
-	for _, e := range slices.Concat(old, c.kin.events) {
-		if w.reaches(e) {
+	for _, e := range slices.Concat(old, events) {
+		if w.mayChange(e) {
 			changed = changed.Hull(segment.Instant(e.T))
 		}
 	}
@@ -248,6 +265,7 @@ func (ch *Chooser) forgetKin(sources map[uint64]bool, from int64, zones []segmen
 		if !hasKin || !sources[ch.shard.At(c.slot).Key.Source()] {
 			continue
 		}
+		c.kin.list.doubt(segment.Range{MinT: math.MinInt64, MaxT: ch.shard.RetiredUntil()}) // Its retired series may have new events too.
 		if c.kin.changedUntil >= from || ch.mayBeginAtFloor(from) {
 			ch.forgetTurns(c, zones)
 			ch.reachMovedMarkers(ch.shard, c)

@@ -115,8 +115,7 @@ func (ch *Chooser) leaveToReads(m *member, sibling uint32, in segment.Range) {
 		return
 	}
 	c := m.choice
-	c.turns = m.revise(in, turn.Always(turn.Unknown), *ch.floor).Trim(maxTurns)
-	c.findLead()
+	ch.setTurns(c, m.revise(in, turn.Always(turn.Unknown), *ch.floor))
 	ch.tellChanges(c, changed, shownEnd{in, changed.MaxT, segment.NoSamples})
 	if in.Overlaps(c.newest, c.newest) {
 		c.gap = 0

@@ -106,6 +106,7 @@ func (ch *Chooser) NamedSpan(key segment.Key, c *Choice) segment.Range {
 
 // EndEntry follows the writes of an entry. It chooses again around the unchosen samples, and tells readers what that has changed.
 func (ch *Chooser) EndEntry() {
+	defer ch.returnBorrowed()
 	list := ch.unchosen
 	if len(list) == 0 && len(ch.kinWrites) == 0 {
 		return
@@ -200,8 +201,7 @@ func (ch *Chooser) reviseTurns(f *family, c *Choice, written familyWrites, affec
 		}
 		changed := f.changes(i, turns, affected, written.to(m.choice))
 		if m.live() {
-			m.choice.turns = turns.Trim(maxTurns)
-			m.choice.findLead()
+			ch.setTurns(m.choice, turns)
 			ch.tellChanges(m.choice, changed, end)
 		} else if changed.MinT <= changed.MaxT {
 			ch.tellRetired(m, c.slot, changed)
@@ -323,7 +323,7 @@ func (f *family) settle(known segment.Range) {
 		}
 		m.choice.gap = int32(times[len(times)-1] - times[len(times)-2])
 		m.choice.hiddenFrom = lead.HiddenFrom
-		m.choice.pace = lead.Pace
+		f.ch.setPace(m.choice, lead.Pace)
 		m.choice.settled = true
 	}
 }

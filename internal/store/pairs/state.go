@@ -18,15 +18,23 @@ import (
 
 // State is what a shard's checkpoint keeps about replicas. The zero value is empty. The shard's lock guards it.
 type State struct {
-	names      replicaNames
-	choices    []*Choice                       // by the slot of a series or of any of its streams
-	histograms map[segment.Key]*histogramState // by bucketsKey
-	kin        map[uint64]*kinList             // by kinKey
-	witnesses  map[testimony]int               // counts the events that live series list
+	names       replicaNames
+	choices     []*Choice                       // by the slot of a series or of any of its streams
+	histograms  map[segment.Key]*histogramState // by bucketsKey
+	kin         map[uint64]*kinList             // by kinKey
+	eventLists  map[testimony]*eventList
+	witnesses   map[testimony]int      // counts the eventLists that have each event
+	borrowers   []*Choice              // have had a list that isBorrowed, in the entry being applied
+	sharedTurns map[uint64]sharedTurns // by hashTurns
 	// outdated is Unknown where the turns of a metric's retired series may no longer hold. It is replaced, never changed.
 	outdated map[uint32]turn.List
 	weight   int64 // of the live streams beyond FreeStreams
 	work     int   // that entries have spent on choosing since the shard was opened
+
+	// These count the live choices, and those of them that have a histogram or a pace.
+	series, buckets, paces int64
+	// These are the memory of the eventLists, the sharedTurns and the kin's logs.
+	eventBytes, turnBytes, logBytes int64
 }
 
 // FreeStreams of a series do not count against the series limit, so that a pair's series counts once.
@@ -268,7 +276,7 @@ func (st *State) Read(r *wire.Reader, live Live, streams iter.Seq[uint32]) {
 			c.settled = false
 			c.withdrawn = true
 		}
-		st.addChoice(live, c.slot, c)
+		st.addChoice(live, c.slot, c, live.At(c.slot).Newest)
 	}
 	for slot := range streams {
 		if !st.addStream(live, slot) {

@@ -214,7 +214,7 @@ func Shown(samples []Sample) map[string][]Sample {
 }
 
 func eventsOf(streams []dedup.Stream, lset labels.Labels) []dedup.Event {
-	return new(dedup.Chooser).Events(streams, dedup.ZeroFails(lset.Get("__name__")), math.MinInt64, math.MaxInt64, nil)
+	return new(dedup.Chooser).Events(streams, dedup.ZeroFails(lset.Get("__name__")), math.MinInt64, math.MaxInt64, nil, nil)
 }
 
 // streamsOf sorts each replica's samples of a series, and drops repeats.
