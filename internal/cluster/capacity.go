@@ -1,13 +1,19 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 
 	"github.com/dustin/go-humanize"
 )
 
-// MemoryPerSeries sets the series limit of an empty node from its --memory, and that of any node of 0.5.0.
-const MemoryPerSeries = 1500
+const (
+	// SeriesPercent is the share of a node's --memory that its series limit stands for, unless something lowers it.
+	SeriesPercent = 40
+	// MemoryPerSeries gives an empty node a series limit to show. No shard is placed by it.
+	MemoryPerSeries = 1500
+)
 
 // Shares of a node's disk and of its series limit, in percent.
 const (
@@ -22,23 +28,38 @@ const (
 // Size is what one copy of a shard takes of a node.
 type Size struct {
 	Bytes int64 `json:"bytes,omitempty"` // on disk
-	// Series stands for memory. It counts as the series limit does, so a series with long labels counts several times.
+	// Memory is what its series take of Capacity.MaxMemory, and Checkpoint what a checkpoint of them takes for a while.
+	Memory     int64 `json:"memory,omitempty"`
+	Checkpoint int64 `json:"checkpoint,omitempty"`
+	// Series counts as the series limit does. It stands for Memory in 0.6.0.
 	Series int64 `json:"series,omitempty"`
 }
 
-// Plus returns the sum of two sizes.
+// Plus returns the size of two shards, whose checkpoints take turns.
 func (s Size) Plus(other Size) Size {
-	return Size{Bytes: s.Bytes + other.Bytes, Series: s.Series + other.Series}
+	return Size{Bytes: s.Bytes + other.Bytes, Memory: s.Memory + other.Memory, Checkpoint: max(s.Checkpoint, other.Checkpoint)}
+}
+
+// Grown returns the size of one shard that has gained more.
+func (s Size) Grown(more Size) Size {
+	return Size{Bytes: s.Bytes + more.Bytes, Memory: s.Memory + more.Memory, Checkpoint: s.Checkpoint + more.Checkpoint}
 }
 
 // Max returns the larger of each part of two sizes.
 func (s Size) Max(other Size) Size {
-	return Size{Bytes: max(s.Bytes, other.Bytes), Series: max(s.Series, other.Series)}
+	return Size{Bytes: max(s.Bytes, other.Bytes), Memory: max(s.Memory, other.Memory), Checkpoint: max(s.Checkpoint, other.Checkpoint)}
 }
 
-// Beyond returns by how much each part of s exceeds that of other, or 0.
+// Beyond returns what a copy that has reached other has yet to take.
 func (s Size) Beyond(other Size) Size {
-	return Size{Bytes: max(s.Bytes-other.Bytes, 0), Series: max(s.Series-other.Series, 0)}
+	return Size{Bytes: max(s.Bytes-other.Bytes, 0), Memory: max(s.Memory-other.Memory, 0), Checkpoint: s.Checkpoint}
+}
+
+// Growth is what one metric's move brings to its targets.
+type Growth struct {
+	Targets []ShardID
+	Each    Size  // on average
+	Series  int64 // likewise
 }
 
 // Capacity is a node's report of what it holds and what it has room for.
@@ -47,14 +68,47 @@ func (s Size) Beyond(other Size) Size {
 // fuller: with 1 GB of shards and 49 GB free on a disk of 1 TB, the node is 2% full.
 type Capacity struct {
 	// Shards has every copy on the node, also those that are still arriving or no longer wanted.
-	Shards    map[ShardID]Size `json:"shards,omitempty"`
-	MaxSeries int64            `json:"max_series,omitempty"`
-	// Memory is the node's --memory, or 0 from 0.5.0. MaxSeries follows what the node's series take of that.
+	Shards map[ShardID]Size `json:"shards,omitempty"`
+	// Memory is the node's --memory, or 0 from 0.5.0.
 	Memory int64 `json:"memory,omitempty"`
+	// MaxMemory is the node's series limit in bytes, and MaxSeries the same in series like its present ones, as 0.6.0 needs it.
+	MaxMemory int64 `json:"max_memory,omitempty"`
+	MaxSeries int64 `json:"max_series,omitempty"`
+	// MaxCheckpoint is the largest Size.Checkpoint that leaves MaxMemory as it is, or 0 if any does.
+	MaxCheckpoint int64 `json:"max_checkpoint,omitempty"`
 	// FreeBytes can be written before the node refuses samples for lack of space.
 	FreeBytes int64 `json:"free_bytes,omitempty"`
 	// Disk is equal for nodes that share a file system, and so their FreeBytes. It is empty if that is not known.
 	Disk string `json:"disk,omitempty"`
+}
+
+// InBytes completes a report that has only counts of series, as those of 0.6.0 do. It takes all of that node's series to be alike.
+func (c Capacity) InBytes() Capacity {
+	if c.MaxMemory > 0 || c.MaxSeries == 0 {
+		return c
+	}
+	c.MaxMemory = cmp.Or(c.Memory, c.MaxSeries*MemoryPerSeries) / 100 * SeriesPercent
+	c.Shards = maps.Clone(c.Shards)
+	for id, size := range c.Shards {
+		size.Memory = cmp.Or(size.Memory, c.MemoryOf(size.Series))
+		c.Shards[id] = size
+	}
+	return c
+}
+
+// MemoryOf returns what so many series like the node's take. It is for a node of 0.6.0, which does not say.
+func (c Capacity) MemoryOf(series int64) int64 {
+	const mostOfLimit = 100.0 / SeriesPercent // all the memory
+	share := min(float64(series)/float64(max(c.MaxSeries, 1)), mostOfLimit)
+	return int64(share * float64(c.MaxMemory))
+}
+
+// MaxMemoryWith returns what MaxMemory would be with a shard whose checkpoint takes so much. The limit is 3/4 of what is left beside that.
+func (c Capacity) MaxMemoryWith(checkpoint int64) int64 {
+	if c.MaxCheckpoint == 0 {
+		return c.MaxMemory
+	}
+	return c.MaxMemory - max(checkpoint-c.MaxCheckpoint, 0)/4*3
 }
 
 // HeldBytes returns what all of Shards take.

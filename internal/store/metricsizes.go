@@ -1,6 +1,9 @@
 package store
 
-import "harborline.example/tidemark/internal/cluster/placement"
+import (
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/store/pairs"
+)
 
 // EachLargeMetric visits the metrics that have at least so many live series. A pair's streams count as series.
 func (sh *Shard) EachLargeMetric(least int, visit func(name string, series int)) {
@@ -21,6 +24,27 @@ func (sh *Shard) LiveOf(metric string) int {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	return len(sh.live.slotsOf(metric))
+}
+
+// ShareOf returns about what part of SeriesMemory is a metric's. It goes by some of its series: their labels' weight, and their streams.
+func (sh *Shard) ShareOf(metric string) float64 {
+	const tried = 1024
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	l := &sh.live
+	slots := l.slotsOf(metric)
+	var weight, n float64
+	for i := 0; i < len(slots); i += len(slots)/tried + 1 {
+		weight += float64(l.tallyAt(slots[i]).weight)
+		if l.at(slots[i]).is(replicated) {
+			weight += pairs.FreeStreams
+		}
+		n++
+	}
+	if n == 0 {
+		return 0
+	}
+	return min(weight/n*float64(len(slots))/float64(l.weight+int64(l.streams)), 1)
 }
 
 func (l *liveSet) slotsOf(metric string) []uint32 {

@@ -6,7 +6,7 @@
 // Shard.Replicas before the one that replaces it is in sync. Shards go to teams, small sets of nodes that share many
 // shards, so that each node talks to few peers. Replicas are placed by series and lasting heat, and a hot shard's readers by recent CPU.
 //
-// No copy takes a node past a safe share of its disk or its series limit. capacity.go has that invariant.
+// No copy takes a node past a safe share of its disk or its series limit, both in bytes. capacity.go has that invariant.
 //
 // Words used here:
 //   - A shard's weight is its live series plus a constant. A node's load is the weight of its shards.
@@ -51,6 +51,8 @@ type Reports struct {
 	HeatLasts bool
 	// Capacities is what each node that has reported holds, and has room for. A shard moves only once a holder has reported.
 	Capacities map[cluster.ID]cluster.Capacity
+	// Arriving is what the metrics that are being widened will add to shards.
+	Arriving []cluster.Growth
 	// Warm reports whether a node has all of a shard's summaries warm.
 	Warm func(cluster.ID, cluster.ShardID) bool
 	// TakenOver has, by node and shard, the number of the handover for which the node covers its part.

@@ -9,6 +9,8 @@ import (
 // The invariant: a node is given a copy only if hasRoom allows it, and claim then counts the copy at once. hasRoom counts all
 // that the node holds or has been promised, and gives no credit for a copy that has yet to be deleted. So no order in which
 // moves end or are called off takes a node past its share.
+//
+// All of it is in bytes, which the holders of a shard measure. A count of series would not do: a pair's take six times as many as others.
 
 // A node that has crowdedAbove percent of the mean load, and more than a trivial part of its series limit, slows every write
 // and most queries. Rather than give it more, a shard keeps two copies in one zone.
@@ -17,11 +19,13 @@ const (
 	trivialBelow = 10
 )
 
-// budget is the bytes of one disk, or the series of one node.
+// budget is the bytes of one disk, or those that one node has for series.
 type budget struct {
 	limit   int64
 	used    int64 // held or promised
 	leaving int64 // the part of used that goes once the present moves have ended
+	// reserved is for metrics that are being widened. used has a growing part of that too, so it keeps copies out and moves none away.
+	reserved int64
 }
 
 func (b *budget) allows(more, percent int64) bool { return (b.used+more)*100 <= b.limit*percent }
@@ -33,27 +37,41 @@ func (b *budget) percent() int64 { return b.used * 100 / max(b.limit, 1) }
 
 // hasRoom reports whether a further copy leaves the node within a share of both its disk and its series limit.
 func (n *node) hasRoom(size cluster.Size, percent int64) bool {
-	return n.series.allows(size.Series, percent) && n.disk.allows(size.Bytes, percent)
+	return n.hasMemory(size, percent) && n.hasDisk(size, percent)
 }
 
-func (n *node) full() bool { return n.measured && !n.hasRoom(cluster.Size{}, cluster.FullPercent) }
+// hasMemory goes by the limit that the node will have, since a very large shard lowers it.
+func (n *node) hasMemory(size cluster.Size, percent int64) bool {
+	then := n.memory
+	then.limit = n.report.MaxMemoryWith(max(n.checkpoint, size.Checkpoint))
+	return then.allows(then.reserved+size.Memory, percent)
+}
+
+func (n *node) hasDisk(size cluster.Size, percent int64) bool {
+	return n.disk.allows(n.disk.reserved+size.Bytes, percent)
+}
+
+func (n *node) full() bool {
+	return n.measured && (!n.memory.allows(0, cluster.FullPercent) || !n.disk.allows(0, cluster.FullPercent))
+}
 
 // claim counts a copy against the node.
 func (n *node) claim(size cluster.Size) {
 	n.disk.used += size.Bytes
-	n.series.used += size.Series
+	n.memory.used += size.Memory
+	n.checkpoint = max(n.checkpoint, size.Checkpoint)
 }
 
-// unclaim undoes claim.
+// unclaim undoes claim, but for the checkpoint.
 func (n *node) unclaim(size cluster.Size) {
 	n.disk.used -= size.Bytes
-	n.series.used -= size.Series
+	n.memory.used -= size.Memory
 }
 
 // markLeaving notes that a copy which is counted against the node can go.
 func (n *node) markLeaving(size cluster.Size) {
 	n.disk.leaving += size.Bytes
-	n.series.leaving += size.Series
+	n.memory.leaving += size.Memory
 }
 
 // welcomes reports whether a node is a good place for a further copy, and not only a possible one.
@@ -73,7 +91,7 @@ func (f *fleet) arriving(l lot, n *node, others []*node) cluster.Size {
 }
 
 func (f *fleet) crowded(n *node) bool {
-	return n.load*100 >= f.mean*crowdedAbove && !n.series.allows(0, trivialBelow)
+	return n.load*100 >= f.mean*crowdedAbove && !n.memory.allows(0, trivialBelow)
 }
 
 // measure fills in the shards' sizes and the nodes' budgets. A node that has not reported has no room.
@@ -82,7 +100,8 @@ func (f *fleet) measure(reports map[cluster.ID]cluster.Capacity) {
 	for _, n := range f.nodes {
 		report, reported := reports[n.id]
 		n.measured = reported
-		n.series.limit = report.MaxSeries
+		n.report = report
+		n.memory.limit = report.MaxMemory
 		if shared := disks[report.Disk]; shared != nil && report.Disk != "" {
 			n.disk = shared
 		} else {
@@ -169,10 +188,10 @@ func (f *fleet) drainFull() {
 		}
 		for _, s := range slices.Clone(n.shards) {
 			freesDisk := n.disk.staysFull() && f.sizes[s].Bytes > 0
-			freesSeries := n.series.staysFull() && f.sizes[s].Series > 0
+			freesMemory := n.memory.staysFull() && f.sizes[s].Memory > 0
 			// A view that lacks a copy keeps the replaced node in its stead, so that move would free nothing.
 			short := slices.ContainsFunc(f.placed[s], (*node).lost)
-			if (freesDisk || freesSeries) && !short && f.movable(s) {
+			if (freesDisk || freesMemory) && !short && f.movable(s) {
 				l := f.alone(s)
 				f.start(l, f.replacing(l, n, cluster.SafePercent))
 			}

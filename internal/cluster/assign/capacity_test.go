@@ -18,16 +18,16 @@ const (
 )
 
 func (w *world) sizeOf(s int) cluster.Size {
-	return cluster.Size{Bytes: w.r.Loads[s] * bytesPerSeries, Series: w.r.Loads[s]}
+	return cluster.Size{Bytes: w.r.Loads[s] * bytesPerSeries, Memory: w.r.Loads[s]}
 }
 
 func (w *world) limitOf(id cluster.ID) cluster.Size {
-	limit := cluster.Size{Bytes: ample, Series: ample}
+	limit := cluster.Size{Bytes: ample, Memory: ample}
 	if bytes, set := w.disks[id]; set {
 		limit.Bytes = bytes
 	}
 	if w.maxSeries > 0 {
-		limit.Series = w.maxSeries
+		limit.Memory = w.maxSeries
 	}
 	return limit
 }
@@ -36,7 +36,7 @@ func (w *world) limitOf(id cluster.ID) cluster.Size {
 func (w *world) reportCapacities() {
 	for id := range w.m.Members {
 		if limit := w.limitOf(id); w.m.Live(id) {
-			w.r.Capacities[id] = cluster.Capacity{Shards: map[cluster.ShardID]cluster.Size{}, MaxSeries: limit.Series, FreeBytes: limit.Bytes}
+			w.r.Capacities[id] = cluster.Capacity{Shards: map[cluster.ShardID]cluster.Size{}, MaxMemory: limit.Memory, FreeBytes: limit.Bytes}
 		}
 	}
 	for s := range w.m.Shards {
@@ -77,7 +77,7 @@ func (w *world) checkCapacity(old *cluster.Map) {
 	for id, percent := range allowed {
 		limit := w.limitOf(id)
 		require.LessOrEqual(w.t, used[id].Bytes*100, limit.Bytes*percent, "the disk of %s", id)
-		require.LessOrEqual(w.t, used[id].Series*100, limit.Series*percent, "the series of %s", id)
+		require.LessOrEqual(w.t, used[id].Memory*100, limit.Memory*percent, "the series of %s", id)
 	}
 }
 
@@ -173,7 +173,7 @@ func TestTheLastNodeOfAZoneIsNotGivenTheWholeCluster(t *testing.T) {
 			w.settle()
 			require.Equal(t, 256, w.shardsWith(3))
 			const mean, lot = 3 * 256 * 4000 / 21, 4000
-			require.Less(t, w.used()["n0002"].Series, min(maxSeries*cluster.SafePercent/100, 3*mean+lot))
+			require.Less(t, w.used()["n0002"].Memory, min(maxSeries*cluster.SafePercent/100, 3*mean+lot))
 			require.Equal(t, w.figures().sharedZones, Headroom(w.m, w.r).SharingZone)
 
 			w.add(27)
@@ -283,7 +283,7 @@ func TestNodesOnOneDiskShareItsFreeSpace(t *testing.T) {
 	w := filledWorld(t, 3, 0, 50)
 	w.add(4)
 	for _, id := range w.nodes()[3:] {
-		w.r.Capacities[id] = cluster.Capacity{MaxSeries: ample, FreeBytes: 3 * w.sizeOf(0).Bytes, Disk: "one"}
+		w.r.Capacities[id] = cluster.Capacity{MaxMemory: ample, FreeBytes: 3 * w.sizeOf(0).Bytes, Disk: "one"}
 	}
 	Next(w.m, w.r)
 	var given cluster.Size

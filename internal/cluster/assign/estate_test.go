@@ -100,7 +100,7 @@ func settle(m *cluster.Map, loads, reads []int64) {
 		r.Heat = append(r.Heat, n*1e6*int64(len(m.Members))/total)
 	}
 	for id := range m.Members {
-		r.Capacities[id] = cluster.Capacity{MaxSeries: 1e10, FreeBytes: 1e12}
+		r.Capacities[id] = cluster.Capacity{MaxMemory: 1e10, FreeBytes: 1e12}
 	}
 	for before := (*cluster.Map)(nil); !m.Equal(before); {
 		before = m.Clone()

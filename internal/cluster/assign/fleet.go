@@ -30,9 +30,11 @@ type node struct {
 	stuck   bool
 	serving bool // it answers queries
 
-	measured bool // it has reported its capacity
-	series   budget
-	disk     *budget // shared by the nodes of one file system
+	measured   bool // it has reported its capacity
+	report     cluster.Capacity
+	memory     budget
+	checkpoint int64   // the largest of the shards that it holds or has been promised
+	disk       *budget // shared by the nodes of one file system
 
 	load   int64
 	heat   int64             // its part of its shards' Reports.Heat
@@ -122,6 +124,11 @@ func survey(m *cluster.Map, r Reports) *fleet {
 	}
 	f.mean = total * int64(f.copies) / int64(max(f.staying, 1))
 	f.measure(r.Capacities)
+	for _, g := range r.Arriving {
+		for _, s := range g.Targets {
+			f.reserve(int(s), g.Each)
+		}
+	}
 	f.noteGrids()
 	return f
 }

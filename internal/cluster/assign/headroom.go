@@ -9,7 +9,7 @@ import (
 
 // Shortage returns what the nodes lack to take over the copies on lost and leaving nodes.
 func Shortage(m *cluster.Map, r Reports) cluster.Shortage {
-	return survey(m, r).evacuateUnwanted().shortage(memoryPerSeries(r.Capacities))
+	return survey(m, r).evacuateUnwanted().shortage()
 }
 
 // ZoneShortage is Shortage if no shard may get more copies in one zone than the number of zones makes necessary.
@@ -31,7 +31,7 @@ func ZoneShortage(m *cluster.Map, r Reports) cluster.Shortage {
 			}
 		}
 	}
-	return e.shortage(memoryPerSeries(r.Capacities))
+	return e.shortage()
 }
 
 // lightestApart returns the node that would take old's copy of shard s in a zone that is due one, or nil. A node that is restarting
@@ -56,7 +56,7 @@ func Headroom(m *cluster.Map, r Reports) cluster.Headroom {
 	h := cluster.Headroom{Nodes: map[cluster.ID]cluster.Fullness{}}
 	for _, n := range f.nodes {
 		if n.measured && !n.down {
-			h.Nodes[n.id] = cluster.Fullness{Disk: n.disk.percent(), Series: n.series.percent()}
+			h.Nodes[n.id] = cluster.Fullness{Disk: n.disk.percent(), Series: n.memory.percent()}
 		}
 	}
 	for s := range f.placed {
@@ -64,9 +64,8 @@ func Headroom(m *cluster.Map, r Reports) cluster.Headroom {
 			h.SharingZone++
 		}
 	}
-	perSeries := memoryPerSeries(r.Capacities)
 	now := f.evacuateUnwanted()
-	h.Now = now.shortage(perSeries)
+	h.Now = now.shortage()
 	if f.staying <= f.copies { // every node has every shard, so no amount of room would help
 		return h
 	}
@@ -76,7 +75,7 @@ func Headroom(m *cluster.Map, r Reports) cluster.Headroom {
 		}
 		after := evacuation{copies: now.copies, size: now.size}
 		f.tryLoss(n, &after)
-		need := after.shortage(perSeries)
+		need := after.shortage()
 		worse := cmp.Or(cmp.Compare(need.DiskBytes, h.AfterLoss.DiskBytes), cmp.Compare(need.Copies, h.AfterLoss.Copies)) > 0
 		mostMemory := max(need.MemoryBytes, h.AfterLoss.MemoryBytes)
 		if worse {
@@ -99,42 +98,26 @@ type evacuation struct {
 type movedCopy struct {
 	shard, slot int
 	from        *node
+	checkpoint  int64 // of the node that it went to, before
 }
 
 // advisedPercent is how full the copies would make the nodes that an operator is told to add. It is well below
 // cluster.SafePercent, because a disk also holds the log and a reserve, and shards never fill a node exactly.
 const advisedPercent = 65
 
-func (e evacuation) shortage(perSeries int64) cluster.Shortage {
+func (e evacuation) shortage() cluster.Shortage {
 	withMargin := func(amount int64) int64 { return (amount*100 + advisedPercent - 1) / advisedPercent }
 	return cluster.Shortage{
 		Copies:      e.copies,
 		DiskBytes:   withMargin(e.size.Bytes),
-		MemoryBytes: withMargin(e.size.Series) * perSeries,
+		MemoryBytes: withMargin(e.size.Memory) * 100 / cluster.SeriesPercent,
 	}
-}
-
-// memoryPerSeries returns how much --memory the cluster's series take of a limit. Nodes count by the series that they hold,
-// since an empty one has only a guess.
-func memoryPerSeries(reports map[cluster.ID]cluster.Capacity) int64 {
-	var memory, series int64
-	for _, c := range reports {
-		perSeries := int64(cluster.MemoryPerSeries)
-		if c.Memory > 0 && c.MaxSeries > 0 {
-			perSeries = c.Memory / c.MaxSeries
-		}
-		for _, size := range c.Shards {
-			memory += size.Series * perSeries
-			series += size.Series
-		}
-	}
-	return memory / max(series, 1)
 }
 
 // endMoves frees the room that the present moves will. The fleet is of no use for a round afterwards.
 func (f *fleet) endMoves() {
 	for _, n := range f.nodes {
-		for _, b := range []*budget{n.disk, &n.series} {
+		for _, b := range []*budget{n.disk, &n.memory} {
 			b.used -= b.leaving
 			b.leaving = 0
 		}
@@ -158,8 +141,10 @@ func (f *fleet) tryLoss(n *node, e *evacuation) {
 	n.live = false
 	f.evacuate(n, e)
 	n.live = wasLive
-	for _, c := range e.moved {
-		f.placed[c.shard][c.slot].unclaim(f.sizes[c.shard])
+	for _, c := range slices.Backward(e.moved) {
+		to := f.placed[c.shard][c.slot]
+		to.unclaim(f.sizes[c.shard])
+		to.checkpoint = c.checkpoint
 		f.placed[c.shard][c.slot] = c.from
 	}
 }
@@ -181,7 +166,7 @@ func (f *fleet) evacuate(old *node, e *evacuation) {
 		}
 		slot := slices.Index(team, old)
 		team[slot] = f.nodes[i]
+		e.moved = append(e.moved, movedCopy{s, slot, old, team[slot].checkpoint})
 		team[slot].claim(size)
-		e.moved = append(e.moved, movedCopy{s, slot, old})
 	}
 }

@@ -26,7 +26,7 @@ func TestShardsReturnToThreeZonesAfterOverlappingFaults(t *testing.T) {
 					w.settle()
 					var fullest int64
 					for _, n := range survey(w.m, w.r).nodes {
-						fullest = max(fullest, n.series.used)
+						fullest = max(fullest, n.memory.used)
 					}
 					w.maxSeries = fullest * 100 / percent
 					rescued += w.overlapFaults()

@@ -213,7 +213,7 @@ func (h *heat) replicasCover(s int) bool {
 
 // tooFullToRead reports whether a node needs the room that its copies as a reader take.
 func (n *node) tooFullToRead() bool {
-	return n.measured && (!n.series.allows(0, fullAbove) || !n.disk.allows(0, cluster.RescuePercent))
+	return n.measured && (!n.memory.allows(0, fullAbove) || !n.disk.allows(0, cluster.RescuePercent))
 }
 
 // renew puts off the end of a shard's readers. It changes the map once an hour at most.
@@ -300,7 +300,7 @@ func (h *heat) coolest(s int, hot *node) []*node {
 		zoneSize[n.zone]++
 	}
 	able := slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool {
-		roomy := n.hasRoom(h.sizes[s], cluster.SafePercent) && n.series.allows(h.sizes[s].Series, roomyBelow)
+		roomy := n.hasRoom(h.sizes[s], cluster.SafePercent) && n.hasMemory(h.sizes[s], roomyBelow)
 		return !roomy || slices.Contains(h.placed[s], n) || h.busy(n) || h.r.Efforts[n.id].Behind
 	})
 	byKey(able, func(n *node) int64 { return h.cpu[n] + zoneCPU[n.zone]/zoneSize[n.zone] })

@@ -113,9 +113,10 @@ func (x *wideningWorld) widen(f *policy.Fleet, need policy.Need) bool {
 	for _, c := range counters {
 		census = census.Plus(c.Census())
 	}
+	census.Memory = census.Series() // as in sizeOf
 	f.Map = x.m
 	x.reportCapacities()
-	plan, err := policy.Propose(f, need, census)
+	plan, err := policy.Propose(f, RoomOf(f.Map, f.Capacities, nil), need, census)
 	if err != nil {
 		return false
 	}

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/assign"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
@@ -67,11 +68,11 @@ func (t *term) startMove(ctx context.Context, fleet *policy.Fleet, need policy.N
 	defer func() {
 		t.do(func(l *leader.Leader, now time.Time) { l.Widened(now, need.Metric, begun, copies, err) })
 	}()
-	census, err := t.takeCensus(ctx, fleet.Map, need.Metric)
+	census, err := t.takeCensus(ctx, fleet, need.Metric)
 	if err != nil {
 		return controlapi.MetricMove{}, err
 	}
-	plan, err := policy.Propose(fleet, need, census)
+	plan, err := policy.Propose(fleet, assign.RoomOf(fleet.Map, fleet.Capacities, fleet.Arriving), need, census)
 	if err != nil {
 		return controlapi.MetricMove{}, err
 	}
@@ -141,7 +142,8 @@ func (t *term) cancelSalvage(ctx context.Context, metric string, notMoving error
 }
 
 // takeCensus asks the primaries of a metric's shards.
-func (t *term) takeCensus(ctx context.Context, m *cluster.Map, metric string) (total policy.Census, _ error) {
+func (t *term) takeCensus(ctx context.Context, fleet *policy.Fleet, metric string) (total policy.Census, _ error) {
+	m := fleet.Map
 	ctx, cancel := context.WithTimeout(ctx, censusTimeout)
 	defer cancel()
 	byNode := map[cluster.ID][]cluster.ShardID{}
@@ -157,6 +159,9 @@ func (t *term) takeCensus(ctx context.Context, m *cluster.Map, metric string) (t
 			census, _, err := controlapi.Call[policy.Census](ctx, t.cfg.Pool, m.Members[node].Address, controlapi.CensusMethod, msg)
 			if err != nil {
 				return fault.Refused("node %q did not count the metric's series: %v", node, err)
+			}
+			if census.Memory == 0 {
+				census.Memory = fleet.Capacities[node].MemoryOf(census.Series())
 			}
 			mu.Lock()
 			defer mu.Unlock()

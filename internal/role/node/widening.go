@@ -83,6 +83,7 @@ func (w wideningReporter) serveCensus(server *rpc.Server) {
 			}
 			census := counter.Census()
 			census.Bytes = bytes
+			census.Memory = int64(shard.ShareOf(req.Metric) * float64(host.SizeInMemory(shard.SeriesMemory()).Memory))
 			total = total.Plus(census)
 		}
 		return total, nil, ctx.Err()

@@ -24,12 +24,19 @@ func (h *Host) Capacity() cluster.Capacity { return *h.footprint.Load() }
 // measureFootprint renews what Capacity returns.
 func (h *Host) measureFootprint() {
 	c := cluster.Capacity{Shards: map[cluster.ShardID]cluster.Size{}, MaxSeries: h.series.max.Load(), Memory: h.cfg.Memory}
+	if m := h.series.meter; m != nil {
+		c.MaxMemory = m.limitBytes.Load()
+		c.MaxCheckpoint = m.largestShard.Load()
+	}
 	for _, s := range h.slots.all() {
-		size := cluster.Size{Bytes: s.arriving.Load()}
+		var size cluster.Size
 		if sh := s.held.Load(); sh != nil {
 			usage := sh.Usage()
-			size = size.Plus(cluster.Size{Bytes: usage.Bytes + usage.Unflushed, Series: usage.Weight})
+			size = SizeInMemory(sh.SeriesMemory())
+			size.Bytes = usage.Bytes + usage.Unflushed
+			size.Series = usage.Weight
 		}
+		size.Bytes += s.arriving.Load()
 		if size != (cluster.Size{}) {
 			c.Shards[s.id] = size
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
@@ -37,13 +38,14 @@ type memoryMeter struct {
 	grown       atomic.Int64    // since the last measuring
 
 	// As of that measuring.
-	held       atomic.Int64 // see quota.Memory.Held
-	lasting    atomic.Int64 // see quota.Memory.Lasting
-	limitBytes atomic.Int64 // see quota.Room.Bytes
-	tight      atomic.Bool
-	flushable  atomic.Int64 // bytes, as in store.Flushable
-	retired    atomic.Int64 // the part of those that is retired series
-	sampleRoom atomic.Pointer[quota.SampleRoom]
+	held         atomic.Int64 // see quota.Memory.Held
+	lasting      atomic.Int64 // see quota.Memory.Lasting
+	limitBytes   atomic.Int64 // see quota.Room.Bytes; without what no shard has
+	largestShard atomic.Int64 // see quota.Room.LargestShard
+	tight        atomic.Bool
+	flushable    atomic.Int64 // bytes, as in store.Flushable
+	retired      atomic.Int64 // the part of those that is retired series
+	sampleRoom   atomic.Pointer[quota.SampleRoom]
 
 	// The sums of growth.bytes, over the calls under way.
 	reckoned, unreckoned atomic.Int64
@@ -112,8 +114,9 @@ func (l *seriesLimit) measureLocked() {
 	m.grown.Store(0)
 	m.sumShards()
 	l.mu.Lock()
-	m.memory.Series.Bytes += l.ledger.Bytes()
+	ledgerBytes := l.ledger.Bytes()
 	l.mu.Unlock()
+	m.memory.Series.Bytes += ledgerBytes
 	m.series.Set(m.memory.Counted())
 	if uncounted, collection := m.budget.Uncounted(); collection != m.collection {
 		m.collection = collection
@@ -133,7 +136,8 @@ func (l *seriesLimit) measureLocked() {
 		room.Counted = was
 	}
 	l.setRoom(room)
-	m.limitBytes.Store(room.Bytes)
+	m.limitBytes.Store(max(room.Bytes-ledgerBytes, 1))
+	m.largestShard.Store(room.LargestShard)
 	if f := l.fullness(); f != m.fullness || m.needsRelief() {
 		m.fullness = f
 		pulse.Wake(m.wake)
@@ -151,10 +155,11 @@ func (m *memoryMeter) sumShards() {
 		}
 		one, f := sh.SeriesMemory(), sh.Flushable()
 		s.bytes.Store(one.Bytes + f.Total())
+		size := SizeInMemory(one)
 		series.Weight += one.Weight
-		series.Bytes += one.Bytes + textCopies*one.TextBytes
+		series.Bytes += size.Memory
 		series.ChunkBytes += one.ChunkBytes
-		largest = max(largest, one.Bytes-one.ChunkBytes)
+		largest = max(largest, size.Checkpoint)
 		flushable += f.Total()
 		retired += f.Retired
 	}
@@ -162,6 +167,11 @@ func (m *memoryMeter) sumShards() {
 	m.memory.LargestShard = largest
 	m.memory.Flushable = flushable
 	m.retired.Store(retired)
+}
+
+// SizeInMemory returns what a shard's series take of a node's limit.
+func SizeInMemory(m store.SeriesMemory) cluster.Size {
+	return cluster.Size{Memory: m.Bytes + textCopies*m.TextBytes, Checkpoint: m.Bytes - m.ChunkBytes}
 }
 
 func (l *seriesLimit) isTight() bool { return l.meter != nil && l.meter.tight.Load() }

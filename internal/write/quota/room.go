@@ -16,6 +16,8 @@ type Room struct {
 	Most     int64 // the ceiling, which neither rollouts nor the reserve may pass
 
 	Bytes int64 // that Counted stands for, or 0 if the limit is fixed
+	// LargestShard is the most that Memory.LargestShard can be without lowering Bytes.
+	LargestShard int64
 }
 
 // FixedRoom is the Room of a node whose memory is not measured.
@@ -25,7 +27,7 @@ func FixedRoom(limit int64) Room {
 
 // Shares of a node's memory, in percent.
 const (
-	countedPercent  = 40
+	countedPercent  = cluster.SeriesPercent
 	residentPercent = 60
 	// The collector works hard from 90%. The gap is for the least that queries and summaries get, and for garbage.
 	mostPercent = 75
@@ -105,13 +107,15 @@ func (m *Memory) Room() Room {
 	checkpoint := m.checkpointBytes()
 	resident := m.share(residentPercent) - checkpoint - slices.Min(m.others[:])
 	settled := m.share(residentPercent) - checkpoint - slices.Min(m.settled[:])
-	counted := min(m.share(countedPercent), settled/4*3)
+	counted := min(m.share(countedPercent), settled/4*3) // as in cluster.Capacity.MaxMemoryWith
 	// Samples give way to series, down to the part that they are sure of.
 	samples := min(max(m.Flushable-m.Series.ChunkBytes, 0), m.leastForSamples()/2)
 	return Room{
 		Counted:  fit(counted),
 		Resident: fit(resident),
 		Most:     fit(m.share(mostPercent) - checkpoint - m.others[0] - samples),
-		Bytes:    counted,
+
+		Bytes:        counted,
+		LargestShard: m.share(checkpointPercent) + checkpoint + settled - counted/3*4,
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
@@ -24,6 +25,8 @@ type Census struct {
 	Sources     []Source `json:"sources"`      // the largest first
 	LargestPart int64    `json:"largest_part"` // the most series on one of the shards
 	Bytes       int64    `json:"bytes"`        // an estimate of its history, in one copy
+	// Memory is what one copy of its series takes, as in cluster.Size. A node of 0.6.0 does not say.
+	Memory int64 `json:"memory,omitempty"`
 }
 
 // Series returns the number of all series.
@@ -34,12 +37,20 @@ func (c Census) Series() (total int64) {
 	return total
 }
 
+// sizeOf returns what so many of the series take.
+func (c Census) sizeOf(series int64) cluster.Size {
+	share := float64(series) / float64(c.Series())
+	memory := int64(share * float64(c.Memory))
+	return cluster.Size{Bytes: int64(share * float64(c.Bytes)), Memory: memory, Checkpoint: memory}
+}
+
 // Plus returns the census of the shards of both. A pod that lies on several shards counts as if it were the largest on each.
 func (c Census) Plus(other Census) Census {
 	return Census{
 		Sources:     condense(slices.Concat(c.Sources, other.Sources)),
 		LargestPart: max(c.LargestPart, other.LargestPart),
 		Bytes:       c.Bytes + other.Bytes,
+		Memory:      c.Memory + other.Memory,
 	}
 }
 
@@ -56,7 +67,7 @@ func (c *Counter) Add(p placement.Pod) {
 	c.pods[p]++
 }
 
-// Census returns what has been counted, but for its Bytes.
+// Census returns what has been counted, but for its Bytes and Memory.
 func (c *Counter) Census() (census Census) {
 	sources := map[placement.Pod]Source{}
 	for p, series := range c.pods {

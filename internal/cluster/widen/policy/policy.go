@@ -62,15 +62,12 @@ type Fleet struct {
 }
 
 // Copies is what one move brings to its targets.
-type Copies struct {
-	Targets []cluster.ShardID
-	Each    cluster.Size // on average
-}
+type Copies = cluster.Growth
 
 // CopiesOf returns those of a metric that has this census.
 func CopiesOf(to *cluster.Grid, census Census) Copies {
-	cells := int64(len(to.Shards))
-	return Copies{to.Shards, cluster.Size{Series: census.Series() / cells, Bytes: census.Bytes / cells}}
+	series := census.Series() / int64(len(to.Shards))
+	return Copies{Targets: to.Shards, Each: census.sizeOf(series), Series: series}
 }
 
 // A Need is a metric that should move, and how large its cells should be.

@@ -95,7 +95,7 @@ func TestAMetricIsWidenedWhileItsPartsCanStillMove(t *testing.T) {
 	f.Parts[0].Series = 4_100_000
 	needs := policy.Outgrown(f)
 	require.Len(t, needs, 1)
-	plan, err := policy.Propose(f, needs[0], policy.Census{Sources: []policy.Source{{Job: 1, Series: 4 * 4_100_000}}, LargestPart: 4_100_000})
+	plan, err := policy.Propose(f, roomOf(f), needs[0], policy.Census{Sources: []policy.Source{{Job: 1, Series: 4 * 4_100_000}}, LargestPart: 4_100_000})
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, len(plan.Move.To.Shards), 11, "cells of 1.5 million")
 }
@@ -122,8 +122,8 @@ func TestNoCellGoesToANodeWithoutRoomOrAShardThatIsShort(t *testing.T) {
 	down.State = cluster.Down
 	w.m.Members[down.ID] = down
 	f := w.fleet()
-	f.Capacities["n0003"] = cluster.Capacity{MaxSeries: 1000, Shards: map[cluster.ShardID]cluster.Size{0: {Series: 601}}, FreeBytes: 1 << 40}
-	f.Capacities["n0006"] = cluster.Capacity{MaxSeries: 1 << 30, Shards: map[cluster.ShardID]cluster.Size{0: {Bytes: 90}}, FreeBytes: 10}
+	f.Capacities["n0003"] = cluster.Capacity{MaxMemory: 1000, Shards: map[cluster.ShardID]cluster.Size{0: {Memory: 601}}, FreeBytes: 1 << 40}
+	f.Capacities["n0006"] = cluster.Capacity{MaxMemory: 1 << 30, Shards: map[cluster.ShardID]cluster.Size{0: {Bytes: 90}}, FreeBytes: 10}
 	require.NoError(t, w.widen(f, policy.Ordered(f, "huge", 0)))
 	for _, shard := range w.m.Grids[0].Shards {
 		for _, unfit := range []cluster.ID{"n0000", "n0003", "n0006"} {
@@ -132,7 +132,7 @@ func TestNoCellGoesToANodeWithoutRoomOrAShardThatIsShort(t *testing.T) {
 	}
 	f = w.fleet()
 	for id := range f.Capacities {
-		f.Capacities[id] = cluster.Capacity{MaxSeries: 1000}
+		f.Capacities[id] = cluster.Capacity{MaxMemory: 1000}
 	}
 	require.ErrorContains(t, w.widen(f, policy.Ordered(f, "huge", 0)), "nodes with room")
 }
@@ -143,13 +143,26 @@ func TestAnEvenlyFullFleetWidensAMetricWhileItsNodesStaySafe(t *testing.T) {
 		w.addSource("huge", "state", "exporter", 100_000, 0)
 		f := w.fleet()
 		for id := range f.Capacities {
-			held := map[cluster.ShardID]cluster.Size{0: {Series: percent * 10_000}}
-			f.Capacities[id] = cluster.Capacity{MaxSeries: 1_000_000, Shards: held, FreeBytes: 1 << 40}
+			held := map[cluster.ShardID]cluster.Size{0: {Memory: percent * 10_000}}
+			f.Capacities[id] = cluster.Capacity{MaxMemory: 1_000_000, Shards: held, FreeBytes: 1 << 40}
 		}
 		return w.widen(f, policy.Ordered(f, "huge", 0))
 	}
 	require.NoError(t, widenAt(75))
 	require.ErrorContains(t, widenAt(84), "under 85% of the series limit")
+}
+
+// Nodes with cheap series have room for many more of those, and for few of a pair's.
+func TestACellNeedsRoomForItsBytesAndNotForItsCount(t *testing.T) {
+	w := newWorld(t, placement.Default(), 12)
+	w.maxSeries = 1_000_000
+	w.addSource("huge", "state", "exporter", 400_000, 0)
+	f, census := w.fleet(), w.census("huge")
+	_, err := policy.Propose(f, roomOf(f), policy.Ordered(f, "huge", 8), census)
+	require.NoError(t, err)
+	census.Memory *= 6
+	_, err = policy.Propose(f, roomOf(f), policy.Ordered(f, "huge", 8), census)
+	require.ErrorContains(t, err, "nodes with room")
 }
 
 func TestAnOperatorGetsTheShardsAskedFor(t *testing.T) {
@@ -297,7 +310,7 @@ func TestMovesAtOnceDoNotCountOnTheSameRoom(t *testing.T) {
 	f := w.fleet()
 	arriving := map[cluster.ID]int64{}
 	for _, metric := range metrics {
-		plan, err := policy.Propose(f, policy.Ordered(f, metric, 8), w.census(metric))
+		plan, err := policy.Propose(f, roomOf(f), policy.Ordered(f, metric, 8), w.census(metric))
 		if err != nil {
 			require.ErrorContains(t, err, "nodes with room")
 			continue
@@ -306,7 +319,7 @@ func TestMovesAtOnceDoNotCountOnTheSameRoom(t *testing.T) {
 		f.Arriving = append(f.Arriving, copies)
 		for _, shard := range copies.Targets {
 			for _, node := range w.m.Shards[shard].Replicas {
-				arriving[node] += copies.Each.Series
+				arriving[node] += copies.Each.Memory
 				require.LessOrEqual(t, arriving[node], w.maxSeries*60/100)
 			}
 		}

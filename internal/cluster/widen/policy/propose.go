@@ -27,13 +27,19 @@ const (
 	mostHotCells = 128
 )
 
+// Room is what the nodes have free, as assign.Room knows it.
+type Room interface {
+	Allows(s cluster.ShardID, more cluster.Size, memoryPercent int64) bool
+	Reserve(s cluster.ShardID, more cluster.Size)
+}
+
 // Propose returns the Plan that meets a need, or says why there is none. census is of all the metric's shards.
-func Propose(f *Fleet, need Need, census Census) (widen.Entry, error) {
+func Propose(f *Fleet, room Room, need Need, census Census) (widen.Entry, error) {
 	total := census.Series()
 	if total == 0 {
 		return widen.Entry{}, fault.Invalid("there is no live series of %q", need.Metric)
 	}
-	if !need.ordered && f.isRunaway(total) {
+	if !need.ordered && f.isRunaway(census.Memory) {
 		return widen.Entry{}, fault.Refused("it takes over %d%% of all nodes' series limits; add nodes, or send fewer series", mostFleetPercent)
 	}
 	sources := f.Map.ShardsFor(cluster.Whole(need.Metric))
@@ -61,7 +67,7 @@ func Propose(f *Fleet, need Need, census Census) (widen.Entry, error) {
 	if !need.ordered && 100*d.fullest() > gainPercent*census.LargestPart {
 		return widen.Entry{}, fault.Refused("no shape divides it better: its labels, or the number of free shards, leave %d series on one", d.fullest())
 	}
-	targets, err := newPlacer(f, sources, census).place(d.cells)
+	targets, err := newPlacer(f, room, sources, census).place(d.cells, census)
 	if err != nil {
 		return widen.Entry{}, err
 	}
@@ -85,19 +91,23 @@ func withCells(metric string, sources []Source, d design, cells int) design {
 	return grid
 }
 
-func (f *Fleet) isRunaway(series int64) bool {
+func (f *Fleet) isRunaway(memory int64) bool {
 	var limits int64
 	for _, c := range f.Capacities {
-		limits += c.MaxSeries
+		limits += c.MaxMemory
 	}
-	return limits > 0 && 100*series*int64(f.Map.Copies) > mostFleetPercent*limits
+	return limits > 0 && 100*memory*int64(f.Map.Copies) > mostFleetPercent*limits
 }
 
 // percentFull returns the share of their series limits that three quarters of the nodes have reached. A runaway on a few does not raise it.
 func (f *Fleet) percentFull() int64 {
 	var fills []int64
 	for _, c := range f.Capacities {
-		fills = append(fills, 100*newHolder(c).held.Series/max(c.MaxSeries, 1))
+		var held int64
+		for _, size := range c.Shards {
+			held += size.Memory
+		}
+		fills = append(fills, 100*held/max(c.MaxMemory, 1))
 	}
 	if len(fills) == 0 {
 		return 0
@@ -109,38 +119,27 @@ func (f *Fleet) percentFull() int64 {
 // A placer finds a shard for each cell, the fullest cell first.
 type placer struct {
 	*Fleet
-	free           []cluster.ShardID
-	arriving       []cluster.Size // by shard
-	nodes          map[cluster.ID]*holder
-	bytesPerSeries float64
-	roomPercent    int64 // of a node's series limit, which no cell may take it past
+	free        []cluster.ShardID
+	arriving    []int64 // series, by shard
+	nodes       map[cluster.ID]*holder
+	room        Room  // The old copy counts too, since it stays until the switch.
+	roomPercent int64 // of a node's series limit, which no cell may take it past
 }
 
 // A holder is a node as it will be after the move.
 type holder struct {
 	load  int64 // in series
 	cells int64 // the part of load that is the metric's
-	// held has the old copy too, which stays until the switch.
-	held, limit cluster.Size
 }
 
-func newHolder(c cluster.Capacity) *holder {
-	n := &holder{}
-	for _, size := range c.Shards {
-		n.held = n.held.Plus(size)
-	}
-	n.limit = cluster.Size{Series: c.MaxSeries, Bytes: n.held.Bytes + c.FreeBytes}
-	return n
-}
-
-func newPlacer(f *Fleet, sources []cluster.ShardID, census Census) *placer {
-	p := &placer{Fleet: f, nodes: map[cluster.ID]*holder{}, bytesPerSeries: float64(census.Bytes) / float64(census.Series())}
+func newPlacer(f *Fleet, room Room, sources []cluster.ShardID, census Census) *placer {
+	p := &placer{Fleet: f, nodes: map[cluster.ID]*holder{}, room: room}
 	p.roomPercent = min(max(f.percentFull()+secondCopyPercent, roomyPercent), cluster.SafePercent)
 	// The nodes' reports may have some of these already. To count those twice only sends a cell elsewhere.
-	p.arriving = make([]cluster.Size, len(f.Map.Shards))
+	p.arriving = make([]int64, len(f.Map.Shards))
 	for _, c := range f.Arriving {
 		for _, id := range c.Targets {
-			p.arriving[id] = p.arriving[id].Plus(c.Each)
+			p.arriving[id] += c.Series
 		}
 	}
 	for i := range f.Map.Shards {
@@ -152,11 +151,9 @@ func newPlacer(f *Fleet, sources []cluster.ShardID, census Census) *placer {
 		}
 		for _, node := range shard.Replicas {
 			if p.nodes[node] == nil {
-				p.nodes[node] = newHolder(f.Capacities[node])
+				p.nodes[node] = new(holder)
 			}
-			n := p.nodes[node]
-			n.load += load + p.arriving[i].Series
-			n.held = n.held.Plus(p.arriving[i])
+			p.nodes[node].load += load + p.arriving[i]
 		}
 		if !isSource && isSettled(f.Map, shard) {
 			p.free = append(p.free, id)
@@ -171,7 +168,7 @@ func isSettled(m *cluster.Map, s *cluster.Shard) bool {
 	return s.Target == nil && !slices.ContainsFunc(s.Replicas, lags)
 }
 
-func (p *placer) place(cells []int64) ([]cluster.ShardID, error) {
+func (p *placer) place(cells []int64, census Census) ([]cluster.ShardID, error) {
 	order := make([]int, len(cells))
 	for i := range order {
 		order[i] = i
@@ -179,7 +176,7 @@ func (p *placer) place(cells []int64) ([]cluster.ShardID, error) {
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(cells[b], cells[a]) })
 	targets := make([]cluster.ShardID, len(cells))
 	for placed, cell := range order {
-		size := cluster.Size{Series: cells[cell], Bytes: int64(p.bytesPerSeries * float64(cells[cell]))}
+		size := census.sizeOf(cells[cell])
 		i := p.best(size)
 		if i < 0 {
 			return nil, fault.Refused("only %d of the %d shards that it needs are in sync on nodes with room, which is under %d%% of the series limit and %d%% of the disk",
@@ -187,11 +184,11 @@ func (p *placer) place(cells []int64) ([]cluster.ShardID, error) {
 		}
 		targets[cell] = p.free[i]
 		p.free = slices.Delete(p.free, i, i+1)
+		p.room.Reserve(targets[cell], size)
 		for _, id := range p.Map.Shards[targets[cell]].Replicas {
 			n := p.nodes[id]
-			n.load += size.Series + 1
-			n.cells += size.Series + 1
-			n.held = n.held.Plus(size)
+			n.load += cells[cell] + 1
+			n.cells += cells[cell] + 1
 		}
 	}
 	return targets, nil
@@ -206,23 +203,17 @@ func (p *placer) best(size cluster.Size) int {
 	best, bestCost := -1, int64(0)
 	for i, id := range p.free {
 		replicas := p.Map.Shards[id].Replicas
-		cost, hasRoom := int64(len(replicas))*(p.Loads[id]+p.arriving[id].Series), true
+		cost := int64(len(replicas)) * (p.Loads[id] + p.arriving[id])
 		for _, node := range replicas {
 			n := p.nodes[node]
 			cost += n.load + n.cells
-			hasRoom = hasRoom && n.hasRoom(size, p.roomPercent)
 		}
 		if slices.Contains(news[:], id) && p.Map.Large() {
 			cost += lastChoice
 		}
-		if hasRoom && (best < 0 || cost < bestCost) {
+		if (best < 0 || cost < bestCost) && p.room.Allows(id, size, p.roomPercent) {
 			best, bestCost = i, cost
 		}
 	}
 	return best
-}
-
-func (n *holder) hasRoom(size cluster.Size, seriesPercent int64) bool {
-	after := n.held.Plus(size)
-	return 100*after.Series <= seriesPercent*n.limit.Series && 100*after.Bytes <= cluster.SafePercent*n.limit.Bytes
 }

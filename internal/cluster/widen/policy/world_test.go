@@ -90,15 +90,17 @@ func (w *world) fleet() *policy.Fleet {
 		}
 	}
 	for id := range w.m.Members {
-		f.Capacities[id] = cluster.Capacity{MaxSeries: w.maxSeries, FreeBytes: 1 << 40, Shards: map[cluster.ShardID]cluster.Size{}}
+		f.Capacities[id] = cluster.Capacity{MaxMemory: w.maxSeries, FreeBytes: 1 << 40, Shards: map[cluster.ShardID]cluster.Size{}}
 	}
 	for i, s := range w.m.Shards {
 		for _, id := range s.Replicas {
-			f.Capacities[id].Shards[cluster.ShardID(i)] = cluster.Size{Series: f.Loads[i]}
+			f.Capacities[id].Shards[cluster.ShardID(i)] = cluster.Size{Memory: f.Loads[i]}
 		}
 	}
 	return f
 }
+
+func roomOf(f *policy.Fleet) policy.Room { return assign.RoomOf(f.Map, f.Capacities, f.Arriving) }
 
 func (w *world) census(metric string) (total policy.Census) {
 	counters := map[cluster.ShardID]*policy.Counter{}
@@ -116,13 +118,14 @@ func (w *world) census(metric string) (total policy.Census) {
 			census.Sources[i].Series *= w.weight
 			census.Sources[i].LargestPod *= w.weight
 		}
+		census.Memory = census.Series() // as in fleet
 		total = total.Plus(census)
 	}
 	return total
 }
 
 func (w *world) widen(f *policy.Fleet, need policy.Need) error {
-	plan, err := policy.Propose(f, need, w.census(need.Metric))
+	plan, err := policy.Propose(f, roomOf(f), need, w.census(need.Metric))
 	if err != nil {
 		return err
 	}
@@ -180,7 +183,7 @@ func (w *world) skew() float64 {
 	for _, c := range w.fleet().Capacities {
 		var series int64
 		for _, size := range c.Shards {
-			series += size.Series
+			series += size.Memory
 		}
 		all = append(all, series)
 	}

@@ -295,6 +295,7 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 		r.Filling = l.trend.Filling()
 	}
 	r.Capacities = l.capacities()
+	r.Arriving = l.widening.pacer.Arriving()
 	r.Efforts = map[cluster.ID]cluster.Effort{}
 	r.TakenOver = map[cluster.ID]map[cluster.ShardID]uint64{}
 	for id, s := range l.sessions {

@@ -183,7 +183,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 			s.warm = slices.Sorted(slices.Values(*r.Warm))
 		}
 		if r.Capacity != nil {
-			s.capacity = r.Capacity
+			s.capacity = new(r.Capacity.InBytes())
 		}
 		if r.Effort != nil {
 			s.effort = r.Effort
