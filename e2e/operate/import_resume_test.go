@@ -69,7 +69,7 @@ func TestAnImportResumesUnlessItsSamplesMayBeGone(t *testing.T) {
 		"named":     {first: []string{"--label", "__replica__=a"}, again: []string{"--label", "__replica__=a"}, sent: 5},
 		"narrower":  {again: []string{fmt.Sprint("--from=", (end-2*hour)/second)}, sent: 5},
 		"wider":     {first: []string{fmt.Sprint("--from=", (end-55*minute)/second)}, sent: 15},
-		"labelled":  {again: []string{"--label", "site=eu"}, sent: 15},
+		"labelled":  {again: []string{"--label", "site=eu", "--keep-labels"}, sent: 15},
 		"restart":   {again: []string{"--restart"}, sent: 15},
 		"deleted":   {deletedIn: "deleted", sent: 15},
 		"bystander": {deletedIn: "another", sent: 5},

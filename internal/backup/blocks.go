@@ -57,7 +57,18 @@ func (j *Job) findBlocks(ctx context.Context, scratch string, paths []string) (a
 		all.zeroed = append(all.zeroed, zeroed...)
 	}
 	slices.SortFunc(all.blocks, func(a, b Block) int { return cmp.Or(cmp.Compare(a.MinTime, b.MinTime), a.ULID.Compare(b.ULID)) })
-	all.blocks, all.leftOut = sift(all.blocks)
+	unwanted := map[string]bool{}
+	for _, b := range all.blocks {
+		if !b.unfinished && !b.has(j.Only) {
+			unwanted[b.Dir] = true
+		}
+	}
+	all.blocks, all.leftOut = sift(all.blocks) // A replacement may have other labels than its sources.
+	all.blocks = slices.DeleteFunc(all.blocks, func(b Block) bool { return unwanted[b.Dir] })
+	all.leftOut = slices.DeleteFunc(all.leftOut, func(out LeftOut) bool { return unwanted[out.Name] })
+	if len(all.blocks)+len(all.leftOut) == 0 {
+		return all, fault.Invalid("nothing was written, since no block has the external labels of --only")
+	}
 	return all, nil
 }
 

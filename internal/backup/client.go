@@ -44,6 +44,10 @@ type Job struct {
 
 	// Restart makes an import send again what an earlier run has stored.
 	Restart bool
+	// Only limits an import to the blocks that have these external labels. An empty value stands for none.
+	Only map[string]string
+	// KeepLabels lets an import go on although the cluster has its targets under other labels.
+	KeepLabels bool
 
 	// Progress may be read while the job runs.
 	Progress Progress

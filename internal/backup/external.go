@@ -6,13 +6,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"regexp"
 	"slices"
+	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/backup/tsblock"
 	"harborline.example/tidemark/internal/batch"
-	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pattern"
 )
 
@@ -21,29 +23,56 @@ const (
 	targetMetric = "up"
 	// replicaLabel names a stream's replica in a look-up with dedup=false.
 	replicaLabel = "__replica__"
+	// probesAtOnce keeps a look-up's address short, and its answer small however many targets the cluster has had.
+	probesAtOnce = 50
 )
 
-// labelCheck finds out whether the cluster has a Prometheus' series under further labels. Those are the external labels
-// of its remote write, and without them its history would count beside that.
+// labelCheck finds out whether the cluster has the blocks' targets under more or fewer labels than an import would give them.
+// Their history would then count beside their remote write. Another value of an external label is another Prometheus.
 type labelCheck struct {
 	*Job
 	given   map[string]string
 	extra   batch.ExtraReplicaLabels
-	metrics []string        // that the cluster has, sorted
-	absent  map[string]bool // the probes that it was found not to have
+	metrics []string // that the cluster has, sorted
 }
 
-// sighting is how the cluster has some series of a block.
+// labelProbe is a series of a block that is looked for in the cluster.
+type labelProbe struct {
+	own  labels.Labels // as the block's index has it
+	sent labels.Labels // with the external labels
+	// A series of the cluster is of the same target if it has all of fixed, and no other value for any of optional.
+	fixed, optional labels.Labels
+}
+
+// match is a series of the cluster that is of a probe's target.
+type match struct {
+	labelProbe
+	stored  labels.Labels
+	further []labels.Label // that only stored has
+	missing []string       // external labels that stored lacks
+}
+
+func (m match) differences() int { return len(m.further) + len(m.missing) }
+
+// key is equal for two sources that have the same target, and have met the same series of the cluster.
+func (m match) key() [2]string { return [2]string{m.own.String(), m.stored.String()} }
+
+// sighting is how the cluster has some series of one source.
 type sighting struct {
-	plain, named bool  // with no further label: without and with one that names a replica
-	refusal      error // one of them only under further labels, of which given says nothing
+	block        Block   // one of the source
+	exact        []match // with the labels that the import gives them
+	plain, named bool    // any of exact is without, or with, a label that names a replica
+	others       []match // of the probes that have no exact one
 }
 
-func (s sighting) any() bool { return s.plain || s.named || s.refusal != nil }
+func (s *sighting) any() bool { return len(s.exact)+len(s.others) > 0 }
+
+// keepsReplica reports whether the cluster has the series only with a label that names the replica.
+func (s *sighting) keepsReplica() bool { return s.named && !s.plain }
 
 func (l *loader) newLabelCheck(ctx context.Context, given map[string]string) (*labelCheck, error) {
 	metrics, err := l.metricNames(ctx)
-	return &labelCheck{Job: l.Job, given: given, extra: l.cluster.ReplicaLabels, metrics: metrics, absent: map[string]bool{}}, err
+	return &labelCheck{Job: l.Job, given: given, extra: l.cluster.ReplicaLabels, metrics: metrics}, err
 }
 
 // metricNames returns the cluster's metrics, sorted.
@@ -55,82 +84,131 @@ func (j *Job) metricNamesOf(ctx context.Context, form url.Values) (metrics []str
 	return metrics, err
 }
 
-// check fails if the blocks, which are those of one Prometheus, lack its external labels. It reports whether the cluster
-// has their series only with a label that names the replica, which must then be kept.
-//
-// The newest block of which the cluster has any target decides. Remote write may drop up, so failing that, the newest
-// block's other metrics do.
-func (c *labelCheck) check(ctx context.Context, blocks []Block) (keepsReplica bool, err error) {
+// sight looks for the series of one source in the cluster. The newest block of which the cluster has any target decides.
+// Remote write may drop up, so failing that, the newest block's other metrics do.
+func (c *labelCheck) sight(ctx context.Context, blocks []Block) (seen *sighting, err error) {
 	blocks = slices.SortedFunc(slices.Values(blocks), func(a, b Block) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
-	var seen sighting
+	seen = &sighting{block: blocks[0]}
+	asked := map[string]bool{}
 	if slices.Contains(c.metrics, targetMetric) {
 		for i := 0; i < len(blocks) && !seen.any() && err == nil; i++ {
-			seen, err = c.sight(ctx, blocks[i], []string{targetMetric})
+			err = c.sightIn(ctx, blocks[i], []string{targetMetric}, asked, seen)
 		}
 	}
-	if !seen.any() && err == nil {
-		seen, err = c.sight(ctx, blocks[0], c.metrics)
+	if len(c.metrics) > 0 && !seen.any() && err == nil {
+		err = c.sightIn(ctx, blocks[0], c.metrics, asked, seen)
 	}
-	if err != nil {
-		return false, fmt.Errorf("nothing was written: %w", err)
-	}
-	return seen.named && !seen.plain, seen.refusal
+	return seen, err
 }
 
-// sight looks for b's series of each metric in the cluster, until it finds some.
-func (c *labelCheck) sight(ctx context.Context, b Block, metrics []string) (seen sighting, _ error) {
-	if len(metrics) == 0 {
-		return seen, nil
-	}
+// sightIn looks for b's series of each metric, until it finds some. It passes over those that it has asked for.
+func (c *labelCheck) sightIn(ctx context.Context, b Block, metrics []string, asked map[string]bool, seen *sighting) error {
 	block, release, err := b.open(ctx)
 	if err != nil {
-		return seen, err
+		return err
 	}
 	defer release()
+	targets, err := probedSeries(ctx, block, targetMetric)
+	if err != nil {
+		return err
+	}
+	external := newLabeller(b.external(c.given))
 	for i := 0; i < len(metrics) && !seen.any(); i++ {
-		probes, err := probesOf(ctx, block, metrics[i], b.external(c.given))
+		series, err := probedSeries(ctx, block, metrics[i])
 		if err != nil {
-			return seen, err
+			return err
 		}
-		probes = slices.DeleteFunc(probes, func(probe labels.Labels) bool { return c.absent[probe.String()] })
+		var probes []labelProbe
+		for _, own := range series {
+			if !asked[own.String()] {
+				probes = append(probes, c.newProbe(own, external.complete(own)))
+			}
+			asked[own.String()] = true
+		}
 		for some := range slices.Chunk(probes, probesAtOnce) {
 			stored, err := c.fetch(ctx, some)
 			if err != nil {
-				return seen, err
+				return err
 			}
 			for _, probe := range some {
-				one := c.judge(probe, having(stored, c.withoutReplica(probe)))
-				seen = sighting{seen.plain || one.plain, seen.named || one.named, cmp.Or(seen.refusal, one.refusal)}
-				c.absent[probe.String()] = !one.any()
+				matches := slices.DeleteFunc(c.matchesOf(probe, stored, b), func(m match) bool {
+					return b.statesLabels() && isAnotherEvaluators(m, len(targets) > 0)
+				})
+				c.add(seen, matches)
 			}
 		}
 	}
-	return seen, nil
+	return nil
 }
 
-// judge takes the cluster's series that have all of probe's labels.
-func (c *labelCheck) judge(probe labels.Labels, stored []labels.Labels) (seen sighting) {
-	for _, s := range stored {
-		var lacking []labels.Label
-		named := false
-		s.Range(func(l labels.Label) {
-			named = named || c.extra.NamesReplica(l.Name)
-			if _, said := c.given[l.Name]; !said && !probe.Has(l.Name) && !c.withoutReplica(probe).Has(l.Name) {
-				lacking = append(lacking, l)
-			}
-		})
-		if len(lacking) == 0 {
-			seen.plain = seen.plain || !named
-			seen.named = seen.named || named
+// isAnotherEvaluators is for blocks that state their external labels. A ruler and any Prometheus may have the same rule, so the result
+// of one is no target. It tells only of a receiver's labels, on blocks that have no targets to go by.
+func isAnotherEvaluators(m match, hasTargets bool) bool {
+	metric := m.own.Get(model.MetricNameLabel)
+	isResult := strings.HasPrefix(metric, "ALERTS") || strings.Contains(metric, ":") || !m.own.Has(model.InstanceLabel)
+	if metric == targetMetric || !isResult || m.differences() == 0 {
+		return false
+	}
+	return hasTargets || len(m.further) > 0
+}
+
+// add takes the matches of one probe.
+func (c *labelCheck) add(seen *sighting, matches []match) {
+	isExact := func(m match) bool { return m.differences() == 0 }
+	if !slices.ContainsFunc(matches, isExact) {
+		seen.others = append(seen.others, matches...)
+		return
+	}
+	for _, m := range matches {
+		if !isExact(m) {
 			continue
 		}
-		seen.refusal = fault.Invalid("nothing was written: the blocks have %s, and the cluster has %s. If that is the same Prometheus, "+
-			"give each of its external labels, as in --label %s=%s. If not, give --label %[3]s=", probe, s, lacking[0].Name, lacking[0].Value)
+		isNamed := false
+		m.stored.Range(func(l labels.Label) { isNamed = isNamed || c.extra.NamesReplica(l.Name) })
+		seen.exact = append(seen.exact, m)
+		seen.plain = seen.plain || !isNamed
+		seen.named = seen.named || isNamed
 	}
-	if seen.plain || seen.named {
-		seen.refusal = nil
+}
+
+func (c *labelCheck) newProbe(own, sent labels.Labels) labelProbe {
+	stored := c.withoutReplica(sent)
+	fixed, optional := labels.NewBuilder(stored), labels.NewBuilder(labels.EmptyLabels())
+	stored.Range(func(l labels.Label) {
+		if sent.Has(l.Name) && !own.Has(l.Name) {
+			fixed.Del(l.Name)
+			optional.Set(l.Name, l.Value)
+		}
+	})
+	return labelProbe{own: own, sent: sent, fixed: fixed.Labels(), optional: optional.Labels()}
+}
+
+// matchesOf returns those of the cluster's series that are of the target of a probe from b.
+func (c *labelCheck) matchesOf(probe labelProbe, stored []labels.Labels, b Block) (matches []match) {
+	for _, s := range having(stored, probe.fixed) {
+		m := match{labelProbe: probe, stored: s}
+		isAnothers := false
+		probe.optional.Range(func(l labels.Label) {
+			if !s.Has(l.Name) {
+				m.missing = append(m.missing, l.Name)
+			} else if s.Get(l.Name) != l.Value {
+				isAnothers = true
+			}
+		})
+		s.Range(func(l labels.Label) {
+			if probe.sent.Has(l.Name) || probe.fixed.Has(l.Name) {
+				return
+			}
+			m.further = append(m.further, l)
+			// --label NAME= says that the blocks have no such label, unless it takes that very one from them.
+			_, isGiven := c.given[l.Name]
+			isAnothers = isAnothers || (isGiven && b.Thanos.Labels[l.Name] != l.Value)
+		})
+		if !isAnothers {
+			matches = append(matches, m)
+		}
 	}
-	return seen
+	return matches
 }
 
 // withoutReplica returns the labels under which remote write stores a series.
@@ -141,30 +219,27 @@ func (c *labelCheck) withoutReplica(sent labels.Labels) labels.Labels {
 	return labels.New(list...).WithoutEmpty()
 }
 
-// probesOf returns the labels with which a block's series of a metric would be stored: all its targets, or of another
-// metric the series that lived longest.
-func probesOf(ctx context.Context, block *tsblock.Block, metric string, extra labels.Labels) (probes []labels.Labels, err error) {
+// probedSeries returns all of a block's targets, or of another metric the series that lived longest.
+func probedSeries(ctx context.Context, block *tsblock.Block, metric string) (series []labels.Labels, err error) {
 	var latest int64
-	labeller := newLabeller(extra)
 	err = block.EachOfMetric(ctx, metric, func(own labels.Labels, end int64) {
 		if metric == targetMetric {
-			probes = append(probes, labeller.complete(own))
-		} else if len(probes) == 0 || end > latest {
-			probes = []labels.Labels{labeller.complete(own)}
+			series = append(series, own)
+		} else if len(series) == 0 || end > latest {
+			series = []labels.Labels{own}
 			latest = end
 		}
 	})
-	return probes, err
+	return series, err
 }
 
-// probesAtOnce keeps a look-up's address short, and its answer small however many targets the cluster has had.
-const probesAtOnce = 50
-
-// fetch returns the cluster's series that have all the labels of any of the probes.
-func (c *labelCheck) fetch(ctx context.Context, probes []labels.Labels) (found []labels.Labels, _ error) {
+// fetch returns the cluster's series that are of the target of any of the probes.
+func (c *labelCheck) fetch(ctx context.Context, probes []labelProbe) (found []labels.Labels, _ error) {
 	form := url.Values{}
 	for _, probe := range probes {
-		form.Add("match[]", pattern.Escape(c.withoutReplica(probe).String()))
+		selector := strings.TrimSuffix(probe.fixed.String(), "}")
+		probe.optional.Range(func(l labels.Label) { selector += fmt.Sprintf(",%q=~%q", l.Name, regexp.QuoteMeta(l.Value)+"|") })
+		form.Add("match[]", pattern.Escape(selector+"}"))
 	}
 	err := c.look(ctx, "/api/v1/series?"+form.Encode(), &found)
 	return found, err

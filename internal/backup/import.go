@@ -13,7 +13,7 @@ import (
 )
 
 // Import loads what the blocks and data folders at paths hold in span, less what their tombstones delete, and only reads
-// them. A path may be a bucket's URL. It writes nothing if any of that is past retention, or seems to lack external labels.
+// them. A path may be a bucket's URL. It writes nothing if any of that is past retention, or if the cluster has its targets under other labels.
 // Each series gets those that it lacks, as it does from Prometheus' remote write: its block's, and those given.
 // It passes over what an unfinished run has stored, unless Job.Restart is set.
 func (j *Job) Import(ctx context.Context, paths []string, given map[string]string, span Span) (Loaded, error) {
@@ -96,20 +96,24 @@ func (j *Job) prepareImport(ctx context.Context, all found, given map[string]str
 	return l, l.refuse(old)
 }
 
-// checkLabels fails if the blocks of any Prometheus lack its external labels. It says for each whether the label that names
+// checkLabels fails if the cluster has the targets of any source under other labels. It says for each whether the label that names
 // its replica must be kept.
 func (l *loader) checkLabels(ctx context.Context, blocks []Block, given map[string]string) (map[[2]string]bool, error) {
 	c, err := l.newLabelCheck(ctx, given)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was written: %w", err)
 	}
+	var all []*sighting
 	keepsReplica := map[[2]string]bool{}
 	for _, own := range bySource(blocks) {
-		if keepsReplica[own[0].source()], err = c.check(ctx, own); err != nil {
-			return nil, err
+		seen, err := c.sight(ctx, own)
+		if err != nil {
+			return nil, fmt.Errorf("nothing was written: %w", err)
 		}
+		all = append(all, seen)
+		keepsReplica[own[0].source()] = seen.keepsReplica()
 	}
-	return keepsReplica, nil
+	return keepsReplica, c.verdict(all)
 }
 
 // importSource loads the blocks of one Prometheus.

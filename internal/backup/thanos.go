@@ -11,6 +11,7 @@ import (
 // thanosMeta is what Thanos, Cortex and Mimir add to a block's meta.json.
 type thanosMeta struct {
 	Labels     map[string]string `json:"labels"`
+	Source     string            `json:"source"` // the component that wrote it
 	Downsample struct {
 		Resolution int64 `json:"resolution"`
 	} `json:"downsample"`
@@ -35,6 +36,22 @@ func (b Block) external(given map[string]string) labels.Labels {
 	// These say how a block was written, and would split one series.
 	return all.Del(shardLabel, "__ingester_id__", "__shard_id__", lateLabel).Labels()
 }
+
+// statesLabels reports whether b's external labels are in its meta.json or its series. Prometheus' own blocks have them nowhere.
+func (b Block) statesLabels() bool { return b.Thanos.Labels != nil || b.Thanos.Source != "" }
+
+// has reports whether b has these external labels, and lacks those with an empty value.
+func (b Block) has(these map[string]string) bool {
+	for name, value := range these {
+		if b.Thanos.Labels[name] != value {
+			return false
+		}
+	}
+	return true
+}
+
+// receiveTenantLabel is where Thanos Receive names a block's tenant, unless it is told otherwise. Its queries show it.
+const receiveTenantLabel = "tenant_id"
 
 // Labels of Cortex's and Mimir's blocks that their queries do not show.
 const tenantLabel, lateLabel, shardLabel = "__org_id__", "__out_of_order__", "__compactor_shard_id__"
