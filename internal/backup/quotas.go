@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/limit"
 )
@@ -49,7 +50,12 @@ func (l *loader) restoreQuotas(ctx context.Context, m *Manifest) error {
 func (l *loader) setQuota(ctx context.Context, owner url.Values, q limit.Settings) error {
 	path := fmt.Sprintf("/api/v1/admin/tenants?%s&series=%d&series_per_metric=%d&samples_per_second=%d&retention=%dms",
 		owner.Encode(), q.Series, q.SeriesPerMetric, q.SamplesPerSecond, q.Retention)
-	lists := url.Values{"drop": q.Drops, "block": q.Blocked}
+	lists := url.Values{}
+	for name, texts := range map[string][]string{"drop": q.Drops, "block": q.Blocked} {
+		for _, text := range texts {
+			lists.Add(name, pattern.Escape(text)) // Release 0.6.0 did not.
+		}
+	}
 	if len(q.Promoted) > 0 {
 		schedule, _ := json.Marshal(q.Promoted) // Numbers and strings always encode.
 		lists.Set("promoted_attributes", string(schedule))

@@ -160,8 +160,10 @@ func IsCompiled(ms []*labels.Matcher) bool {
 }
 
 // Check fails if one of some matchers is invalid, or they are over MaxExcess together. It compiles nothing.
-func Check(ms []*labels.Matcher) error {
-	var t Tally
+func Check(ms []*labels.Matcher) error { return new(Tally).AddMatchers(ms) }
+
+// AddMatchers is Add for the expressions of some matchers. It also fails if one is invalid.
+func (t *Tally) AddMatchers(ms []*labels.Matcher) error {
 	for _, m := range ms {
 		if !IsRegexp(m.Type) {
 			continue

@@ -105,6 +105,13 @@ func TestOddPatterns(t *testing.T) {
 	require.True(t, stored[0].Matches("__tenant__/a/a.b"))
 	_, err = selectBy(strings.Repeat("(", 40) + "^a|b" + strings.Repeat(")+c?", 40))
 	require.ErrorContains(t, err, "too complex")
+	// Prometheus takes [Aa] for A here. Printed without its anchor, the expression would also select aa.
+	_, err = selectBy("^([Aa]|A|A[Aa])|web[^-]+")
+	require.ErrorContains(t, err, "too complex")
+	for _, expr := range []string{"(?i)^(http|Grpc)_.*", "^[Aa]pi_[^-]+|API_.*", "(Up|up|UP)"} {
+		_, err = selectBy(expr)
+		require.NoError(t, err)
+	}
 }
 
 func TestAScopeOfSeveral(t *testing.T) {

@@ -49,7 +49,7 @@ func (s *settings) blocks(ctx context.Context, text string) bool {
 		return false
 	}
 	scope, err := tenant.Of(ctx)
-	return err == nil && slices.ContainsFunc(scope.IDs(), func(id tenant.ID) bool { return s.blocked[id].Has(text) })
+	return err == nil && slices.ContainsFunc(scope.IDs(), func(id tenant.ID) bool { return s.blocked[id].all().Has(text) })
 }
 
 // blocks serves the commands that block, list and unblock queries.
@@ -97,7 +97,9 @@ func (b blocks) unblock(_ http.ResponseWriter, r *http.Request) (any, error) {
 	}
 	wasListed := false
 	_, err = b.edit(r.Context(), id, func(s *limit.Settings, _ int) error {
-		wasListed = removeListed(&s.Blocked, query.Text) || wasListed
+		had := len(s.Blocked)
+		s.Blocked = slices.DeleteFunc(s.Blocked, query.IsStoredAs)
+		wasListed = wasListed || len(s.Blocked) < had
 		return nil
 	})
 	name := id.Name(b.defaultName())

@@ -123,15 +123,19 @@ func (q *quotas) ownTallies(scope tenant.Scope) map[tenant.ID][]drop.Tally {
 		if !scope.Has(id) {
 			continue
 		}
-		for _, rule := range rules.All {
-			tallies[id] = append(tallies[id], rule.Tally())
+		for _, selector := range rules.texts {
+			tally := drop.Tally{Selector: selector}
+			if rule, isParsed := rules.known(selector); isParsed {
+				tally = rule.Tally()
+			}
+			tallies[id] = append(tallies[id], tally)
 		}
 	}
 	return tallies
 }
 
 // DropRules implements route.Drops.
-func (q *quotas) DropRules(id tenant.ID) *drop.Rules { return q.settings().drops[id] }
+func (q *quotas) DropRules(id tenant.ID) *drop.Rules { return q.settings().drops[id].all() }
 
 // ConfirmDrops implements route.Drops. A removal returns only once each gateway has it, or is past its quotasLease.
 func (q *quotas) ConfirmDrops(ctx context.Context, id tenant.ID, used *drop.Rules) error {
@@ -139,7 +143,7 @@ func (q *quotas) ConfirmDrops(ctx context.Context, id tenant.ID, used *drop.Rule
 		return errDropsStale
 	}
 	current := q.settings()
-	if current.drops[id] == used {
+	if current.drops[id].all() == used {
 		return nil
 	}
 	for _, rule := range used.All {

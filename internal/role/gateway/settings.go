@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/block"
@@ -26,9 +27,14 @@ type settings struct {
 	version register.Version
 	stored  map[tenant.ID]limit.Settings
 	quotas  map[tenant.ID]limit.Quota
-	drops   map[tenant.ID]*drop.Rules // of only the tenants that have any
-	blocked map[tenant.ID]block.Queries
+	drops   map[tenant.ID]*dropList // of only the tenants that have any
+	blocked map[tenant.ID]*blockList
 }
+
+type (
+	dropList  = lazyList[*drop.Rule, *drop.Rules]
+	blockList = lazyList[block.Query, block.Queries]
+)
 
 // A settingsChange edits a tenant's settings, given the size of all tenants'. After an error nothing is stored.
 type settingsChange func(_ *limit.Settings, storedBytes int) error
@@ -40,6 +46,13 @@ func decodeSettings(reg register.Register) (map[tenant.ID]limit.Settings, error)
 	}
 	if err := json.Unmarshal(reg.Value, &all); err != nil {
 		return nil, err
+	}
+	for _, set := range all { // Release 0.6.0 stored some texts in a form that does not parse.
+		for _, texts := range [...][]string{set.Drops, set.Blocked} {
+			for i := range texts {
+				texts[i] = pattern.Escape(texts[i])
+			}
+		}
 	}
 	return all, nil
 }
@@ -57,14 +70,14 @@ func (q *quotas) settings() *settings {
 	defer q.decoding.Unlock()
 	reg, s := m.Get(quotasKey), q.decoded.Load()
 	if s == nil || s.version != reg.Version {
-		s = q.compile(reg, s)
+		s = q.decode(reg, s)
 		q.decoded.Store(s)
 	}
 	return s
 }
 
-// compile takes from the former settings what has not changed. former may be nil.
-func (q *quotas) compile(reg register.Register, former *settings) *settings {
+// decode takes from the former settings what has not changed. former may be nil. Every request waits for it, so it parses no rule.
+func (q *quotas) decode(reg register.Register, former *settings) *settings {
 	if former == nil {
 		former = &settings{}
 	}
@@ -74,43 +87,18 @@ func (q *quotas) compile(reg register.Register, former *settings) *settings {
 	}
 	s := &settings{
 		version: reg.Version, stored: stored,
-		quotas: map[tenant.ID]limit.Quota{}, drops: map[tenant.ID]*drop.Rules{}, blocked: map[tenant.ID]block.Queries{},
+		quotas: map[tenant.ID]limit.Quota{}, drops: map[tenant.ID]*dropList{}, blocked: map[tenant.ID]*blockList{},
 	}
 	for id, set := range stored {
 		s.quotas[id] = set.Quota
-		rules := compileEach(q, set.Drops, former.dropsOf(id), func(r *drop.Rule) string { return r.Selector }, drop.Parse)
-		if len(rules) > 0 {
-			s.drops[id] = drop.NewRules(rules)
+		if rules := newLazyList(set.Drops, former.drops[id], drop.Load, drop.NewRules, q.process.Logger); rules != nil {
+			s.drops[id] = rules
 		}
-		queries := compileEach(q, set.Blocked, former.blocked[id], func(b block.Query) string { return b.Text }, block.Parse)
-		if len(queries) > 0 {
+		if queries := newLazyList(set.Blocked, former.blocked[id], block.Parse, block.NewQueries, q.process.Logger); queries != nil {
 			s.blocked[id] = queries
 		}
 	}
 	return s
-}
-
-func compileEach[T any](q *quotas, texts []string, known []T, textOf func(T) string, parse func(string) (T, error)) (all []T) {
-	for _, text := range texts {
-		if i := slices.IndexFunc(known, func(k T) bool { return textOf(k) == text }); i >= 0 {
-			all = append(all, known[i])
-			continue
-		}
-		parsed, err := parse(text)
-		if err != nil {
-			q.process.Logger.Error("ignoring a drop rule or a blocked query that this release cannot read", "text", text, "err", err)
-			continue
-		}
-		all = append(all, parsed)
-	}
-	return all
-}
-
-func (s *settings) dropsOf(id tenant.ID) []*drop.Rule {
-	if rules := s.drops[id]; rules != nil {
-		return rules.All
-	}
-	return nil
 }
 
 // checkLevelForLists refuses drop rules and blocked queries while a gateway of 0.5.0 may run, whose next edit would lose them.

@@ -33,8 +33,16 @@ func Parse(text string) (Query, error) {
 		return Query{}, err
 	}
 	var q Query
-	q.Text = q.respell(expr).String()
+	q.Text = pattern.Print(q.respell(expr))
 	return q, nil
+}
+
+// IsStoredAs reports whether a text is q's, from this release or from 0.6.0, which spelled a few queries otherwise.
+func (q Query) IsStoredAs(text string) bool {
+	if stored, err := Parse(text); err == nil {
+		return stored.Text == q.Text
+	}
+	return strings.ReplaceAll(text, `"`, "") == strings.ReplaceAll(q.Text, `"`, "") // as in sum by (nan)
 }
 
 func (q *Query) respell(expr parser.Expr) parser.Expr {
@@ -45,12 +53,17 @@ func (q *Query) respell(expr parser.Expr) parser.Expr {
 		factorAll(e.LabelMatchers)
 		pattern.Respell(e)
 		q.chooseWord(e.LabelMatchers)
+		respellOffset(&e.OriginalOffset, &e.OriginalOffsetExpr)
 	case *parser.MatrixSelector:
 		e.VectorSelector = q.respell(e.VectorSelector)
+		respellRange(&e.Range, &e.RangeExpr)
 	case *parser.NumberLiteral:
 		e.Duration = false
 	case *parser.SubqueryExpr:
 		e.Expr = q.operand(e.Expr)
+		respellRange(&e.Range, &e.RangeExpr)
+		respellRange(&e.Step, &e.StepExpr)
+		respellOffset(&e.OriginalOffset, &e.OriginalOffsetExpr)
 	case *parser.UnaryExpr:
 		e.Expr = q.operand(e.Expr)
 	case *parser.Call:
@@ -78,6 +91,10 @@ func (q *Query) operand(expr parser.Expr) parser.Expr {
 	switch e := expr.(type) {
 	case *parser.BinaryExpr, *parser.UnaryExpr:
 		return &parser.ParenExpr{Expr: expr}
+	case *parser.VectorSelector:
+		if e.OriginalOffsetExpr != nil { // An operator that follows would count as part of the offset.
+			return &parser.ParenExpr{Expr: expr}
+		}
 	case *parser.NumberLiteral:
 		if math.Signbit(e.Val) || math.IsInf(e.Val, 1) { // These print with a sign.
 			return &parser.ParenExpr{Expr: expr}
@@ -111,6 +128,9 @@ func (q *Query) chooseWord(matchers []*labels.Matcher) {
 
 // Queries is the blocked queries of one tenant.
 type Queries []Query
+
+// NewQueries returns a tenant's.
+func NewQueries(all []Query) Queries { return all }
 
 // Has reports whether a text spells one of the queries. It parses only a text that has the word of one.
 func (all Queries) Has(text string) bool {

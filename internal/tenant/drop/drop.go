@@ -1,6 +1,6 @@
 // Package drop matches series against a tenant's drop rules, and counts what each rule discards. It has no I/O.
 //
-// A rule is a selector of series as the tenant's queries show them. Nearly all rules name a metric, so a writer asks Rules.MayMatch
+// A rule is a selector of series as the tenant's queries show them. Nearly all rules name a metric, so a writer asks Pass.MayMatch
 // with a series' name, and reads the other labels only if that is true.
 package drop
 
@@ -26,9 +26,10 @@ type Rule struct {
 	Selector string
 	Matchers []*labels.Matcher
 
-	onName  []*labels.Matcher
-	samples atomic.Int64
-	lastAt  atomic.Int64
+	onName          []*labels.Matcher
+	plain, patterns []*labels.Matcher // divide Matchers
+	samples         atomic.Int64
+	lastAt          atomic.Int64
 }
 
 // Parse returns the rule of a selector. Its errors are of fault.KindInvalid.
@@ -36,7 +37,12 @@ func Parse(selector string) (*Rule, error) {
 	if len(selector) > MaxSelectorBytes {
 		return nil, fault.Invalid("the selector has more than %d bytes", MaxSelectorBytes)
 	}
-	matchers, err := new(pattern.Tally).ParseSelectorAsWritten(parser.NewParser(parser.Options{}), pattern.Escape(selector))
+	return Load(selector)
+}
+
+// Load is Parse for a Rule.Selector, which may be longer than what it was parsed from.
+func Load(selector string) (*Rule, error) {
+	matchers, err := new(pattern.Tally).ParseSelectorAsWritten(parser.NewParser(parser.Options{}), selector)
 	if fault.KindOf(err) == fault.KindLimit {
 		return nil, fault.Invalid("%v", err)
 	} else if err != nil {
@@ -50,6 +56,11 @@ func Parse(selector string) (*Rule, error) {
 		if m.Name == model.MetricNameLabel {
 			r.onName = append(r.onName, m)
 		}
+		if pattern.IsRegexp(m.Type) {
+			r.patterns = append(r.patterns, m)
+		} else {
+			r.plain = append(r.plain, m)
+		}
 	}
 	return r, nil
 }
@@ -62,7 +73,7 @@ func narrows(m *labels.Matcher) bool {
 		return false
 	}
 	isOnAllSeries := m.Name == model.MetricNameLabel || m.Name == model.JobLabel || m.Name == model.InstanceLabel
-	return !isOnAllSeries || !m.Matches(arbitrary)
+	return !isOnAllSeries || pattern.Swells(m) || !m.Matches(arbitrary)
 }
 
 // Metrics returns the only metrics that the rule can match, or nil if its selector does not list them.
@@ -78,31 +89,13 @@ func (r *Rule) Metrics() []string {
 	return nil
 }
 
-func (r *Rule) allowsMetric(name string) bool {
-	return !slices.ContainsFunc(r.onName, func(m *labels.Matcher) bool { return !m.Matches(name) })
-}
-
-func (r *Rule) matches(series []labels.Label) bool {
-	for _, m := range r.Matchers {
-		value := ""
-		for _, l := range series {
-			if l.Name == m.Name {
-				value = l.Value
-				break
-			}
-		}
-		if !m.Matches(value) {
-			return false
-		}
-	}
-	return true
-}
-
 // Spares reports whether the rule is sure to match no series of another selector, whose matchers need not be compiled.
 // For example, m{env="test"} spares m{env="prod"}.
 func (r *Rule) Spares(selector []*labels.Matcher) bool {
 	for _, other := range selector {
-		contradicts := func(m *labels.Matcher) bool { return m.Name == other.Name && !m.Matches(other.Value) }
+		contradicts := func(m *labels.Matcher) bool {
+			return m.Name == other.Name && !pattern.Swells(m) && !m.Matches(other.Value)
+		}
 		if other.Type == labels.MatchEqual && slices.ContainsFunc(r.Matchers, contradicts) {
 			return true
 		}
@@ -133,59 +126,4 @@ func (t Tally) Plus(other Tally) Tally {
 	t.Samples += other.Samples
 	t.LastAt = max(t.LastAt, other.LastAt)
 	return t
-}
-
-// Rules is one tenant's rules. It is immutable.
-type Rules struct {
-	All []*Rule
-
-	byMetric map[string][]*Rule
-	unlisted []*Rule // whose selectors do not list their metrics
-	// lengths has a bit for the length of each name in byMetric, modulo 64. That turns most names away without hashing them.
-	lengths uint64
-}
-
-// NewRules indexes some rules by metric.
-func NewRules(all []*Rule) *Rules {
-	rules := &Rules{All: all, byMetric: map[string][]*Rule{}}
-	for _, r := range all {
-		metrics := r.Metrics()
-		if metrics == nil {
-			rules.unlisted = append(rules.unlisted, r)
-		}
-		for _, name := range metrics {
-			rules.byMetric[name] = append(rules.byMetric[name], r)
-			rules.lengths |= 1 << (len(name) % 64)
-		}
-	}
-	return rules
-}
-
-// MayMatch reports whether some rule can match a series of a metric.
-func (rules *Rules) MayMatch(metric string) bool {
-	if rules.lengths&(1<<(len(metric)%64)) != 0 && rules.byMetric[metric] != nil {
-		return true
-	}
-	for _, r := range rules.unlisted {
-		if r.allowsMetric(metric) {
-			return true
-		}
-	}
-	return false
-}
-
-// Match returns a rule that matches a series, or nil. The labels may be in any order.
-func (rules *Rules) Match(series []labels.Label) *Rule {
-	var named []*Rule
-	if i := slices.IndexFunc(series, func(l labels.Label) bool { return l.Name == model.MetricNameLabel }); i >= 0 {
-		named = rules.byMetric[series[i].Value]
-	}
-	for _, candidates := range [...][]*Rule{named, rules.unlisted} {
-		for _, r := range candidates {
-			if r.matches(series) {
-				return r
-			}
-		}
-	}
-	return nil
 }

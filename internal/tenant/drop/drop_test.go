@@ -42,6 +42,7 @@ func TestEachSpellingOfASelectorIsOneRule(t *testing.T) {
 		`m{a="1",b!=""}`:       {`m{b!="", a='1'}`, `{a=~"1", __name__="m", b!~"",}`, `{"m", a="1", a="1", b!=""}`},
 		`{user_id!=""}`:        {`{ user_id != "" }`},
 		`{__name__="a.b"}`:     {`{"a.b"}`},
+		`m{a=~".*\ufffd"}`:     {`m{a=~'.*\xef\xbf\xbd'}`},
 		`{__name__="inf"}`:     {`{"inf"}`},
 		`{__name__=~"a_.*|b"}`: {"{__name__=~`a_.*|b`}"},
 	} {
@@ -79,8 +80,10 @@ func TestRulesMatchWhatTheirSelectorsDo(t *testing.T) {
 		want := slices.ContainsFunc(all, func(rule *Rule) bool { return labels.Selector(rule.Matchers).Matches(series) })
 
 		rules := NewRules(all)
-		require.Equal(t, want, rules.Match([]labels.Label{{Name: "id", Value: id}, {Name: "__name__", Value: name}}) != nil)
-		require.True(t, rules.MayMatch(name) || !want)
+		rule, err := new(Pass).Match(rules, []labels.Label{{Name: "id", Value: id}, {Name: "__name__", Value: name}}, &pace{})
+		require.NoError(t, err)
+		require.Equal(t, want, rule != nil)
+		require.True(t, new(Pass).MayMatch(rules, name) || !want)
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/golang/snappy"
 	"github.com/prometheus/prometheus/model/labels"
@@ -102,6 +104,23 @@ func TestARuleThatMayHaveBeenRemovedDiscardsNothing(t *testing.T) {
 	require.ErrorIs(t, err, d.stale)
 	require.Zero(t, d.rules.All[0].Tally().Samples)
 	require.Equal(t, 1, must(r.send(V1, encode(V1, other))).Floats)
+}
+
+// To match them all would take many minutes.
+func TestSlowRulesStopAtAWritesDeadline(t *testing.T) {
+	for _, selector := range []string{"m{a=~`(?:[xy]*[xy]*[xy]*){900}[zw]`}", "{__name__=~`(?:[mx]*[mx]*[mx]*){900}[zw]`}"} {
+		c, d := routetest.New(3).UseKeys(), &drops{}
+		d.set(selector)
+		var points []point
+		for i := range 300 {
+			long := strings.Repeat("x", 12_000+i)
+			points = append(points, point{[]string{"__name__", map[byte]string{'m': "m", '{': long}[selector[0]], "a", long}, 1, 1.0})
+		}
+		r := rig{c, New(c.Writer(t, route.Config{Drops: d, Timeout: 200 * time.Millisecond}))}
+		_, err := r.send(V1, encode(V1, points...))
+		require.Equal(t, fault.KindRefused, fault.KindOf(err), err)
+		require.Empty(t, c.Samples())
+	}
 }
 
 func TestARulesResultIsNeverDropped(t *testing.T) {

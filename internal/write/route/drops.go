@@ -36,20 +36,11 @@ func (r *Request) dropMatching() error {
 	if !r.isKeyed() {
 		r.readReplicaLabels()
 	}
-	var matched []*drop.Rule // by series
-	for i := range r.series {
-		if r.series[i].spared {
-			continue
-		}
-		if rule := r.dropRuleOf(r.series[i].token); rule != nil {
-			if matched == nil {
-				matched = make([]*drop.Rule, len(r.series))
-			}
-			matched[i] = rule
-		}
-	}
 	exemplars := len(r.exemplars.tokens)
-	r.exemplars.tokens = slices.DeleteFunc(r.exemplars.tokens, func(token uint32) bool { return r.dropRuleOf(token) != nil })
+	matched, err := r.matchDrops()
+	if err != nil {
+		return err
+	}
 	if matched == nil && len(r.exemplars.tokens) == exemplars {
 		return nil
 	}
@@ -64,12 +55,30 @@ func (r *Request) dropMatching() error {
 	return nil
 }
 
-// dropRuleOf returns nil also if the series' labels cannot be read, which Resolve reports later.
-func (r *Request) dropRuleOf(token uint32) *drop.Rule {
-	if r.labelsOf(&series{token: token}) != nil {
-		return nil
+// matchDrops returns the rule of each series, or nil if none has one. It takes out the exemplars that have one.
+func (r *Request) matchDrops() (matched []*drop.Rule, err error) {
+	pace := &dropPace{r: r}
+	defer pace.end()
+	var pass drop.Pass
+	ruleOf := func(token uint32) (rule *drop.Rule) {
+		if err == nil && r.labelsOf(&series{token: token}) == nil { // Resolve reports labels that cannot be read.
+			rule, err = pass.Match(r.drops, r.list, pace)
+		}
+		return rule
 	}
-	return r.drops.Match(r.list)
+	for i := range r.series {
+		if r.series[i].spared {
+			continue
+		}
+		if rule := ruleOf(r.series[i].token); rule != nil {
+			if matched == nil {
+				matched = make([]*drop.Rule, len(r.series))
+			}
+			matched[i] = rule
+		}
+	}
+	r.exemplars.tokens = slices.DeleteFunc(r.exemplars.tokens, func(token uint32) bool { return ruleOf(token) != nil })
+	return matched, err
 }
 
 // discard removes each series that has a rule, and notes its samples for that rule.

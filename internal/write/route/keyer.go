@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/write/keys"
 )
 
@@ -69,6 +70,7 @@ type Keyer struct {
 	isPlaced      bool
 	hasStream     bool
 	storedName    []byte
+	drops         drop.Pass
 }
 
 type keyedLabel struct {
@@ -111,6 +113,7 @@ func (r *Request) Keyer() *Keyer {
 	k := &r.keyer
 	k.req, k.hasher, k.tenant = r, hasher, id
 	k.changed = 1<<roles - 1
+	k.drops = drop.Pass{}
 	k.prefix, _ = id.StoredName("")
 	k.tenantHash = placement.HashOf(k.prefix)
 	placing := []string{model.MetricNameLabel, model.JobLabel, model.InstanceLabel, placement.PodLabel, batch.StreamLabel, batch.OperatorShardLabel}
@@ -238,7 +241,7 @@ func (k *Keyer) placeSource() (ok bool) {
 	}
 	if name.Value != k.source.Metric {
 		k.source.Metric = name.Value
-		k.isSpared = k.req.drops != nil && !k.req.drops.MayMatch(name.Value)
+		k.isSpared = k.req.drops != nil && !k.drops.MayMatch(k.req.drops, name.Value)
 	}
 	k.source.Pod = placement.Pod{Name: k.first(podRole).hash, Job: k.first(jobRole).hash, Instance: k.first(instanceRole).hash}
 	stored := k.source
