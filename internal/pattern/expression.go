@@ -27,14 +27,14 @@ type expression struct {
 	source
 	survey func() survey
 
-	compiling  sync.Once
-	isCompiled atomic.Bool
-	err        error
-	matches    func(string) bool
-	program    *regexp.Regexp // decides as matches does; nil if that needs none
-	set        []string       // and prefix are what Prometheus' matcher would tell
-	prefix     string
-	outline    func() *[2]Outline // of =~ and of !~
+	compiling    sync.Once
+	isCompiled   atomic.Bool
+	err          error
+	matches      func(string) bool
+	instructions func() *syntax.Prog // decide as matches does; nil if that runs no program
+	set          []string            // and prefix are what Prometheus' matcher would tell
+	prefix       string
+	outline      func() *[2]Outline // of =~ and of !~
 }
 
 // expressions maps a source to a weak pointer. Like package unique, it holds only what is in use elsewhere.
@@ -168,10 +168,16 @@ func (e *expression) compileAsPrometheus(text string) error {
 		return err
 	}
 	e.matches = (*regexField.in(m)).MatchString
-	e.program = programOf(m)
+	if program := programOf(m); program != nil {
+		e.keepProgram(program)
+	}
 	e.set = m.SetMatches()
 	e.prefix = m.Prefix()
 	return nil
+}
+
+func (e *expression) keepProgram(program *regexp.Regexp) {
+	e.instructions = sync.OnceValue(func() *syntax.Prog { return instructionsOf(program.String()) })
 }
 
 // compileWide does what Prometheus does with an expression that has a wide class, for which it has no quick way. It compiles what
@@ -186,7 +192,7 @@ func (e *expression) compileWide(re *syntax.Regexp) error {
 		lacks := func(literal string) bool { return !strings.Contains(value, literal) }
 		return strings.HasPrefix(value, prefix) && strings.HasSuffix(value, suffix) && !slices.ContainsFunc(inner, lacks) && program.MatchString(value)
 	}
-	e.program = program
+	e.keepProgram(program)
 	e.prefix = prefix
 	return nil
 }

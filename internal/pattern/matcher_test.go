@@ -3,7 +3,6 @@ package pattern
 import (
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"regexp/syntax"
 	"runtime"
 	"slices"
@@ -86,7 +85,7 @@ func TestAListIsNeverCompiled(t *testing.T) {
 		require.False(t, IsCostly([]*labels.Matcher{m}))
 		require.True(t, m.Matches(value))
 		require.False(t, m.Matches(strings.Replace(value, ".eu", "-eu", 1)))
-		require.Nil(t, programIn(m).program)
+		require.Nil(t, programIn(m).instructions)
 		require.Len(t, OutlineOf(m).Values, len(hosts))
 		require.Less(t, Bytes([]*labels.Matcher{m}), 4*len(expr))
 	}
@@ -137,23 +136,25 @@ func checkAgainstPrometheus(t *testing.T, expr string, values []string) (matched
 	}
 	require.NoError(t, err, expr)
 	require.NoError(t, Compile(got), expr)
-	matches := want.Matches
-	if isList(expr) { // Prometheus' flaw can reach a list too, which here means its values.
-		matches = regexp.MustCompile("^(?:" + expr + ")$").MatchString
-	} else {
+	if !isList(expr) {
 		require.Equal(t, want.Matches(""), source{text: expr}.examine().matchesEmpty, expr)
 	}
 	negated := Defer(labels.MatchNotRegexp, "a", expr)
 	factored := Defer(labels.MatchRegexp, "a", FactorExpression(expr))
 	earlier, suits := AsEarlier(got), SuitsEarlier([]*labels.Matcher{got})
 	for _, value := range append(values, got.SetMatches()...) {
-		verdict := matches(value)
+		verdict := want.Matches(value)
 		for name, other := range map[string]bool{
 			"matcher": got.Matches(value), "deferred": !negated.Matches(value), "factored": factored.Matches(value),
 			"outline": OutlineOf(got).Matches(got, value), "negated outline": !OutlineOf(negated).Matches(negated, value),
 		} {
 			if other != verdict {
 				t.Fatalf("%s of %q on %q: %v", name, expr, value, other)
+			}
+		}
+		if instructions := programIn(got).instructions; instructions != nil {
+			if long, _ := beginMatch(instructions(), got.Type, value).Run(func() bool { return false }); long != verdict {
+				t.Fatalf("a long match of %q on %q: %v", expr, value, long)
 			}
 		}
 		if suits && OutlineOf(earlier).Matches(earlier, value) != verdict {
@@ -204,6 +205,20 @@ func TestAListMatchesItsValues(t *testing.T) {
 		}
 	}
 	require.Greater(t, lists, 500)
+}
+
+func TestALongMatchGoesOnWhereItWasStopped(t *testing.T) {
+	m := Defer(labels.MatchNotRegexp, "a", "(?:[ab]*[ab]*){500}[cd]")
+	require.Nil(t, BeginMatch(m, "abc"))
+	for end, want := range map[string]bool{"c": false, "e": true} {
+		long, runs := BeginMatch(m, strings.Repeat("ab", 1000)+end), 0
+		for finished := false; !finished; runs++ {
+			var matches bool
+			matches, finished = long.Run(func() bool { return true })
+			require.Equal(t, want && finished, matches)
+		}
+		require.Greater(t, runs, 100)
+	}
 }
 
 func FuzzMatcher(f *testing.F) {

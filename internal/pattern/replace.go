@@ -2,14 +2,9 @@ package pattern
 
 import (
 	"context"
+	"regexp"
 	"strings"
-
-	"github.com/grafana/regexp"
-	"github.com/prometheus/prometheus/model/labels"
 )
-
-// promptSteps take a few milliseconds.
-const promptSteps = 1 << 20
 
 // A Replacer is the matching of label_replace.
 type Replacer struct {
@@ -33,7 +28,7 @@ func (r *Replacer) Replace(ctx context.Context, text string) (value string, matc
 	if len(text)*r.perByte <= promptSteps {
 		groups = r.re.FindStringSubmatchIndex(text)
 	} else {
-		groups = r.re.FindReaderSubmatchIndex(newPausingReader(text, r.perByte, ctx.Err))
+		groups = r.re.FindReaderSubmatchIndex(runesUntil{ctx, strings.NewReader(text)})
 	}
 	if groups == nil {
 		return "", false
@@ -41,40 +36,15 @@ func (r *Replacer) Replace(ctx context.Context, text string) (value string, matc
 	return string(r.re.ExpandString(nil, r.template, text, groups)), true
 }
 
-// MatchesWith is m.Matches, and calls pause now and then during a long match. An error from that ends it.
-func MatchesWith(m *labels.Matcher, value string, pause func() error) (bool, error) {
-	if !IsRegexp(m.Type) {
-		return m.Matches(value), nil
-	}
-	e := adopt(m).compiled()
-	perByte := e.outline()[0].PerByte
-	if e.program == nil || len(value)*perByte <= promptSteps {
-		return m.Matches(value), nil
-	}
-	text := newPausingReader(value, perByte, pause)
-	return e.program.MatchReader(text) == (m.Type == labels.MatchRegexp), text.err
+// runesUntil ends a text early, once ctx has ended.
+type runesUntil struct {
+	ctx  context.Context
+	text *strings.Reader
 }
 
-// A pausingReader ends its text early, once pause has failed.
-type pausingReader struct {
-	text        *strings.Reader
-	every, left int // runes from one pause to the next
-	pause       func() error
-	err         error
-}
-
-func newPausingReader(text string, perByte int, pause func() error) *pausingReader {
-	const stepsPerPause = 1 << 14
-	return &pausingReader{text: strings.NewReader(text), every: stepsPerPause / perByte, pause: pause}
-}
-
-func (r *pausingReader) ReadRune() (rune, int, error) {
-	if r.left--; r.left < 0 && r.err == nil {
-		r.left = r.every
-		r.err = r.pause()
-	}
-	if r.err != nil {
-		return 0, 0, r.err
+func (r runesUntil) ReadRune() (rune, int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, 0, err
 	}
 	return r.text.ReadRune()
 }

@@ -11,9 +11,9 @@ import (
 	prometheussyntax "github.com/grafana/regexp/syntax"
 )
 
-// Prometheus has a fork of Go's parser, which takes A and [Aa] for the same where two choices begin with them. It also parses each
-// expression twice, with a print between. What it then selects is the meaning that Tidemark keeps, so an expression is rewritten
-// only if keepsCases shows that this flaw touches neither it nor the result.
+// Prometheus parses an expression with a fork of Go's parser, which takes A and [Aa] for the same where two choices begin with
+// them. What it then selects is the meaning that Tidemark keeps. So an expression is rewritten only if keepsCases shows that this
+// flaw touches neither it nor the result.
 
 const parseFlags = syntax.Perl | syntax.DotNL
 
@@ -75,8 +75,7 @@ func mayMixCases(expr string) bool {
 	return hasFoldFlag(expr)
 }
 
-// keepsCases reports whether both of Prometheus' parses of an expression give what Go's own parser does. It is false for one that is
-// invalid, or slow to parse.
+// keepsCases reports whether Prometheus parses an expression as Go does. It may be false for one that is invalid, or slow to parse.
 func keepsCases(expr string) bool {
 	if !mayMixCases(expr) {
 		return true
@@ -84,11 +83,12 @@ func keepsCases(expr string) bool {
 	if classEffort(expr) > promptCompile {
 		return false
 	}
-	re, alike := parsesAlike(expr)
-	if alike {
-		_, alike = parsesAlike(printQuickly(re))
+	theirs, err := parse(expr)
+	if err != nil {
+		return false
 	}
-	return alike
+	re, err := syntax.Parse(expr, parseFlags)
+	return err == nil && re.Equal(theirs)
 }
 
 // IsPlain reports whether Prometheus is sure to match by an expression what Go's own packages do. Only such a one may be rewritten.
@@ -99,12 +99,3 @@ func Text(re *syntax.Regexp) string { return printQuickly(re) }
 
 // Groups returns an expression's tree for a caller that looks only at how its groups lie. It is quick whatever the flags.
 func Groups(expr string) (*syntax.Regexp, error) { return parseRoughly(expr) }
-
-func parsesAlike(expr string) (_ *syntax.Regexp, alike bool) {
-	theirs, err := parse(expr)
-	if err != nil {
-		return nil, false
-	}
-	re, err := syntax.Parse(expr, parseFlags)
-	return re, err == nil && re.Equal(theirs)
-}

@@ -149,7 +149,10 @@ func (t *trial) matches(m *labels.Matcher, value string) bool {
 		return m.Matches(value)
 	}
 	t.text = append(append(t.text[:0], tried.hash[:]...), value...)
-	return t.recall(&t.findings.matches, work, matchesPerDoubling, func() bool { return m.Matches(value) })
+	return t.recall(&t.findings.matches, work, matchesPerDoubling, func() bool {
+		matches, _ := pattern.MatchesWith(m, value, t.err)
+		return matches
+	})
 }
 
 // chooses reports whether a series passes one of a search's choices.

@@ -100,6 +100,9 @@ type sieve struct {
 	verdicts map[verdict]bool
 	waiting  []Series // that have yet to be tried
 	buffer   []Series
+	// If a slice has ended within the first of waiting, that has passed so many matchers, and long is the next one's.
+	passed int
+	long   *pattern.LongMatch
 }
 
 type verdict struct {
@@ -107,21 +110,36 @@ type verdict struct {
 	value   string
 }
 
-func (s *sieve) passes(lset labels.Labels) bool {
-	for i, m := range s.ms {
-		key := verdict{i, lset.Get(m.Name)}
-		ok, known := s.verdicts[key]
-		if !known {
-			ok = s.matches(m, key.value)
-			if len(s.verdicts) < maxVerdicts {
-				s.verdicts[key] = ok
-			}
+// passes must be given the same series again unless it has finished.
+func (s *sieve) passes(lset labels.Labels, sliceOver func() bool) (passes, finished bool) {
+	for passes = true; passes && s.passed < len(s.ms); s.passed++ {
+		key := verdict{s.passed, lset.Get(s.ms[s.passed].Name)}
+		var known bool
+		if passes, known = s.verdicts[key]; known {
+			continue
 		}
-		if !ok {
-			return false
+		if passes, finished = s.match(s.ms[s.passed], key.value, sliceOver); !finished {
+			return false, false
+		}
+		if len(s.verdicts) < maxVerdicts {
+			s.verdicts[key] = passes
 		}
 	}
-	return true
+	s.passed = 0
+	return passes, true
+}
+
+func (s *sieve) match(m *labels.Matcher, value string, sliceOver func() bool) (matches, finished bool) {
+	if s.long == nil {
+		s.long = pattern.BeginMatch(m, value)
+	}
+	if s.long == nil {
+		return s.matches(m, value), true
+	}
+	if matches, finished = s.long.Run(sliceOver); finished {
+		s.long = nil
+	}
+	return matches, finished
 }
 
 // InSlices lets Next return ErrUnfinished, so that its caller can take turns or give up, and returns sel.
@@ -211,10 +229,13 @@ func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
 				continue
 			}
 		}
-		if s.passes(s.waiting[0].lset) {
+		passes, finished := s.passes(s.waiting[0].lset, sel.sliceOver)
+		if passes {
 			dst = append(dst, s.waiting[0])
 		}
-		s.waiting = s.waiting[1:]
+		if finished {
+			s.waiting = s.waiting[1:]
+		}
 		if !sel.sliceOver() {
 			continue
 		}

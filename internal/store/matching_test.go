@@ -53,6 +53,23 @@ func TestASlowMatcherLetsWritesInAndCanBeStopped(t *testing.T) {
 	}
 }
 
+func TestASelectionCanBeStoppedWithinOneLongMatch(t *testing.T) {
+	sh := withPaths(t, 0)
+	for _, end := range []string{"7", "8"} {
+		sh.Append(labels.FromStrings("__name__", "g", "path", strings.Repeat("x", 3000)+end), 1000, 1)
+	}
+	ms := append(onPath(`([a-z]*x?){900}[0-8]+`), onPath(`([a-y]*x?){900}[0-7]+`)[1])
+	slices := 0
+	found, err := sh.Selection(ms, 0, math.MaxInt64).NextWith(nil, 10, func() error {
+		slices++
+		return nil
+	})
+	require.NoError(t, err)
+	require.Len(t, found, 1)
+	require.True(t, strings.HasSuffix(found[0].Labels().Get("path"), "7"))
+	require.Greater(t, slices, 10, "there are only four matches, of over ten million steps each")
+}
+
 func TestMatchersOutsideTheLockSelectTheSame(t *testing.T) {
 	sh := withPaths(t, 1000)
 	many := onPath(".*7")

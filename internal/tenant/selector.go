@@ -17,14 +17,22 @@ import (
 // A selector that does not list its metrics gets a boundary: a matcher that accepts exactly one tenant's stored names.
 // It is __name__=~"__tenant__/shop/.*" for the tenant shop, and __name__!~"__tenant__/.*" for the default tenant.
 
-var defaultBoundary = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, reserved+".*")
+var defaultBoundary = boundary(labels.MatchNotRegexp, reserved)
 
 // Boundary returns the matcher that selects all the tenant's stored series.
 func (id ID) Boundary() *labels.Matcher {
 	if id == Default {
 		return defaultBoundary
 	}
-	return labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, regexp.QuoteMeta(id.prefix())+".*")
+	return boundary(labels.MatchRegexp, id.prefix())
+}
+
+func boundary(kind labels.MatchType, prefix string) *labels.Matcher {
+	m, err := pattern.NewMatcher(kind, model.MetricNameLabel, regexp.QuoteMeta(prefix)+".*")
+	if err != nil {
+		panic(err) // Tenants' names are ASCII.
+	}
+	return m
 }
 
 // BoundaryOf reports whether a matcher is some tenant's Boundary.

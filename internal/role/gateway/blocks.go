@@ -16,6 +16,8 @@ import (
 	"harborline.example/tidemark/internal/tenant/limit"
 )
 
+var errBlocksStale = fault.Refused("this query was blocked, and this gateway may have missed the end of that; retry shortly")
+
 // blockingEngine refuses the blocked queries of clients and of rules.
 type blockingEngine struct {
 	*engine.Engine
@@ -34,7 +36,14 @@ func (e blockingEngine) Explain(ctx context.Context, req engine.Request) (*engin
 func unlessBlocked[T any](ctx context.Context, q *quotas, req engine.Request, run func(context.Context, engine.Request) (*T, error)) (*T, error) {
 	before := q.settings()
 	if before.blocks(ctx, req.Query) {
-		return nil, block.ErrBlocked
+		if q.await(ctx) != nil || !q.freshen(ctx) {
+			return nil, errBlocksStale
+		}
+		fresh := q.settings()
+		if fresh == before || fresh.blocks(ctx, req.Query) {
+			return nil, block.ErrBlocked
+		}
+		before = fresh
 	}
 	answer, err := run(ctx, req)
 	if after := q.settings(); after != before && after.blocks(ctx, req.Query) {

@@ -124,18 +124,13 @@ func (p *Pass) matchAll(patterns []*labels.Matcher, series []labels.Label, pace 
 			}
 		}
 		value := valueOf(series, m.Name)
-		work := pattern.OfMatcher(m).Work(1, len(value))
-		if p.sincePause += work + int64(len(value)); p.sincePause >= stepsPerPause {
+		if p.sincePause += pattern.OfMatcher(m).Work(1, len(value)) + int64(len(value)); p.sincePause >= stepsPerPause {
 			p.sincePause = 0
 			if err := pace.Pause(); err != nil {
 				return false, err
 			}
 		}
-		if work < stepsPerPause {
-			if !m.Matches(value) {
-				return false, nil
-			}
-		} else if matches, err := pattern.MatchesWith(m, value, pace.Pause); err != nil || !matches {
+		if matches, err := pattern.MatchesWith(m, value, func() error { return pace.Pause() }); err != nil || !matches {
 			return false, err
 		}
 	}

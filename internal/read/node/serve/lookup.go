@@ -14,11 +14,11 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/exemplar"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -129,7 +129,7 @@ func (q *query) listSeries(req *shardapi.LookupRequest, route *routing) ([]label
 	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job {
 		found = new(atomic.Int64)
 		return &job{selectFrom: func(src *source) selection {
-			return (&anyOf{src: src, req: req, selectors: src.allVisible(selectorsOf(req))}).open()
+			return (&anyOf{pause: q.ctx.Err, src: src, req: req, selectors: src.allVisible(selectorsOf(req))}).open()
 		}}
 	}, func(_ context.Context, dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
 		scratch := store.WithoutBuckets()
@@ -159,6 +159,7 @@ type anyOf struct {
 	src       *source
 	req       *shardapi.LookupRequest
 	selectors [][]*labels.Matcher
+	pause     func() error
 	at        int
 	bySeries  // of selectors[at]
 }
@@ -179,14 +180,26 @@ func (a *anyOf) Pick(p *store.Picked, most int) error {
 		a.open()
 	}
 	p.Series = slices.DeleteFunc(p.Series, a.listedBefore)
+	if err := a.pause(); err != nil {
+		return err
+	}
 	if p.Len() == 0 {
 		return store.ErrUnfinished
 	}
 	return nil
 }
 
+// listedBefore means nothing once a.pause fails.
 func (a *anyOf) listedBefore(s store.Series) bool {
-	return slices.ContainsFunc(a.selectors[:a.at], func(ms []*labels.Matcher) bool { return index.Matches(a.src.Labels(s), ms) })
+	return a.at > 0 && selectsAny(a.selectors[:a.at], a.src.Labels(s), a.pause)
+}
+
+// selectsAny gives up a long match once pause fails.
+func selectsAny(selectors [][]*labels.Matcher, lset labels.Labels, pause func() error) bool {
+	return slices.ContainsFunc(selectors, func(ms []*labels.Matcher) bool {
+		isSelected, _ := pattern.Selects(ms, lset, pause)
+		return isSelected
+	})
 }
 
 // hasSample reports whether s has a sample in [mint, maxt]. It decodes samples only if nothing cheaper tells.
@@ -216,15 +229,31 @@ var errFound = errors.New("the series has a sample")
 func (q *query) listExemplars(req *shardapi.LookupRequest, route *routing) ([]exemplar.Series, []shardapi.Attest, error) {
 	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(ctx context.Context, dst []exemplar.Series, src *source, _ []store.Series) ([]exemplar.Series, error) {
-			for s := range src.Exemplars(src.allVisible(req.Matchers), req.Start, req.End) {
+			selectors := src.allVisible(req.Matchers)
+			for s := range src.Exemplars(withoutPrograms(selectors), req.Start, req.End) {
+				if !selectsAny(selectors, s.Labels, ctx.Err) {
+					continue
+				}
 				if err := cmp.Or(ctx.Err(), q.held.grow(int64(bytesPerResult+s.Size()))); err != nil {
 					return dst, err
 				}
 				dst = append(dst, s)
 			}
-			return dst, nil
+			return dst, ctx.Err()
 		})
 	return distinct(all, 0, exemplar.Series.Compare), attests, err
+}
+
+// withoutPrograms leaves the matchers that cost no more than .*text.* does, for a place that cannot give a match up.
+func withoutPrograms(selectors [][]*labels.Matcher) (quick [][]*labels.Matcher) {
+	const mostPerByte = 8
+	for _, ms := range selectors {
+		quick = append(quick, slices.DeleteFunc(slices.Clone(ms), func(m *labels.Matcher) bool {
+			_, isBoundary := tenant.BoundaryOf(m)
+			return !isBoundary && pattern.OutlineOf(m).PerByte > mostPerByte
+		}))
+	}
+	return quick
 }
 
 func (q *query) listMetadata(req *shardapi.LookupRequest, route *routing) ([]shardapi.Metadata, []shardapi.Attest, error) {

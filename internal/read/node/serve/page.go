@@ -43,7 +43,7 @@ func (q *query) page(req *shardapi.PageRequest) (*shardapi.PageResponse, error) 
 	parts, attests, err := collect(q, asksOf(req.Shards), route, func() *job {
 		read = newPageRead(q, req)
 		return &job{selectFrom: func(src *source) selection {
-			return (&anyOf{src: src, req: times, selectors: src.allVisible(req.Matchers)}).open()
+			return (&anyOf{pause: q.ctx.Err, src: src, req: times, selectors: src.allVisible(req.Matchers)}).open()
 		}}
 	}, func(ctx context.Context, own []*pagePart, src *source, series []store.Series) ([]*pagePart, error) {
 		if own == nil {

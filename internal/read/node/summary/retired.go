@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	patterns "harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/node/summary/tight"
@@ -208,7 +209,9 @@ func (rs *retiredSelection) next(batch []store.Series, between func() error) ([]
 			return nil, err
 		}
 		if rs.events == nil { // The selection has now fixed what it will give.
-			rs.findEvents()
+			if err := rs.findEvents(between); err != nil {
+				return nil, err
+			}
 		}
 		if len(batch) == 0 {
 			batch = append(batch, rs.changed...)
@@ -222,16 +225,21 @@ func (rs *retiredSelection) next(batch []store.Series, between func() error) ([]
 	}
 }
 
-func (rs *retiredSelection) findEvents() {
+func (rs *retiredSelection) findEvents(between func() error) error {
 	events, _ := rs.feed.shard.store.Events(nil, rs.feed.metric, rs.mark)
 	rs.events = map[store.Key][]*store.Event{}
 	for i := range events {
 		s := events[i].Series
-		if !rs.hasChanged(s.ID) && matches(rs.matchers, s.Labels()) {
-			rs.changed = append(rs.changed, s)
+		if !rs.hasChanged(s.ID) {
+			if isSelected, err := patterns.Selects(rs.matchers, s.Labels(), between); err != nil {
+				return err
+			} else if isSelected {
+				rs.changed = append(rs.changed, s)
+			}
 		}
 		rs.events[s.Key()] = append(rs.events[s.Key()], &events[i])
 	}
+	return nil
 }
 
 // hasChanged is false if a series that has been given was retired all the time.

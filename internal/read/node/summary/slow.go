@@ -1,9 +1,11 @@
 package summary
 
 import (
+	"context"
 	"sync"
 	"time"
 
+	patterns "harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/store"
 )
@@ -52,9 +54,18 @@ func (s *summary) selects(n *news) (may, sure bool) {
 	if n.Kind == store.Surprise || n.Kind == store.Retirement { // A part passes over those of series that are no members.
 		return true, true
 	}
-	may = true
-	sure = s.slow.spend(func() { may = matches(s.leaf.Matchers, lset) })
-	return may, sure
+	var err error
+	began := time.Now()
+	withinBurst := func() error {
+		if time.Since(began) > slowBurst {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}
+	if !s.slow.spend(func() { may, err = patterns.Selects(s.leaf.Matchers, lset, withinBurst) }) || err != nil {
+		return true, false
+	}
+	return may, true
 }
 
 // makeBlind is for a part that lacks some news. The caller holds its lock or its feed's.

@@ -59,6 +59,21 @@ func TestNewSeriesUnderASlowMatcherHoldUpNoOtherSummary(t *testing.T) {
 	require.False(t, w.read(slowID, slow, w.last(minute, step)).whole(), "it has not seen all its series")
 }
 
+func TestOneLongMatchHoldsUpNoOtherSummary(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.fleet(8, 10*minute)
+	good := sumOf(false, "service")
+	slow := filtered(good, nil, labels.MustNewMatcher(labels.MatchNotRegexp, "pod", "(?:"+strings.Repeat("[a-z]*x?", 20)+"){1000}[xy]+"))
+	goodID, slowID := w.add(good, anHour()), w.add(slow, anHour())
+	w.settle()
+	for i := range 8 { // One match takes many seconds.
+		w.write(named(good.Metric(), "pod", fmt.Sprint(strings.Repeat("abcde", 3000), i)), w.now(), 1)
+		w.slowTime.paidAt = time.Time{}
+		require.True(t, w.read(goodID, good, w.last(minute, step)).whole())
+	}
+	require.False(t, w.read(slowID, slow, w.last(minute, step)).whole(), "it has finished every match")
+}
+
 func TestASummaryThatMissedNewsStartsAgain(t *testing.T) {
 	w := newWorld(t, 2, Config{})
 	w.fleet(8, 10*minute)
