@@ -120,7 +120,6 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	x.stored.evidence = sh.readEvidence(b.Evidence)
 	if len(b.EncodedDefines()) > 0 {
 		sh.define(x, res)
-		defer sh.measureSeries()
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
 	if len(b.Runs) == 0 {
@@ -130,6 +129,9 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	}
 	sh.applyMetadata(b)
 	sh.endWrites()
+	if len(b.EncodedDefines())+len(b.Runs) > 0 { // Streams and OTLP writers take memory, but change no count.
+		sh.measureSeries()
+	}
 }
 
 // endWrites finishes an entry that may have stored samples.

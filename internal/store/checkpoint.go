@@ -22,17 +22,17 @@ type Checkpoint struct {
 // capture is what a checkpoint takes from the shard in one instant.
 type capture struct {
 	*snapshot
-	frozen    *head.Frozen
-	written   []written
-	extras    map[segment.Key]*head.Extra
-	limbo     limboLog
-	retirees  []*retiree
-	unflushed int64
-	overhead  int64
-	hasPairs  bool
-	demand    tailDemand
-	earlier   earlierLabels
-	saved     *seriesWriter
+	frozen     *head.Frozen
+	written    []written
+	extras     map[segment.Key]*head.Extra
+	limbo      limboLog
+	retirees   []*retiree
+	unflushed  int64
+	extraBytes int64
+	hasPairs   bool
+	demand     tailDemand
+	earlier    earlierLabels
+	saved      *seriesWriter
 }
 
 // written is a series that may have samples in a capture.
@@ -158,7 +158,7 @@ func (sh *Shard) freeze(room *liveSet) (*capture, error) {
 		return nil, sh.err
 	}
 	c := &capture{frozen: sh.arena.Freeze(), extras: sh.extras, limbo: sh.limboLog, unflushed: sh.unflushed, hasPairs: sh.replicas.HasNames()}
-	c.overhead = sh.counts.overhead
+	c.extraBytes = sh.counts.extraBytes
 	sh.counts.frozenRetirees += len(c.limbo.came) - len(c.limbo.left)
 	sh.limboLog = limboLog{}
 	sh.generation++
@@ -194,7 +194,7 @@ func (sh *Shard) release(c *capture, f *shardfile.File) {
 	sh.files = append(slices.Clip(sh.files), f)
 	sh.frozen = nil
 	sh.unflushed -= c.unflushed
-	sh.counts.overhead -= c.overhead
+	sh.counts.extraBytes -= c.extraBytes
 	sh.arena.Thaw()
 	sh.keepTails(tails)
 	for key := range c.extras {

@@ -66,7 +66,7 @@ type counts struct {
 	resident, bytes, textBytes atomic.Int64 // see SeriesMemory, which reads them without mu
 
 	// These make up Flushable.
-	overhead       int64 // the memory of Shard.extras and Shard.frozen, beyond what Shard.unflushed has
+	extraBytes     int64 // of Shard.extras and Shard.frozen
 	frozenRetirees int   // the series in limbo that a checkpoint has captured
 }
 

@@ -21,6 +21,11 @@ func (f Flushable) Total() int64 { return f.Samples + f.Retired }
 // Flushable is as of the last entry or checkpoint. It takes no lock.
 func (sh *Shard) Flushable() Flushable { return sh.headline().flushable }
 
+// flushable needs mu.
+func (sh *Shard) flushable() Flushable {
+	return Flushable{Samples: sh.arena.SampleBytes(int(sh.live.series.Len())) + sh.counts.extraBytes, Retired: sh.retiredBytes()}
+}
+
 // openChunkBytes is what a series takes for its first native histogram after a checkpoint. The next scrape allocates that again,
 // so it is part of the series' size.
 const openChunkBytes = 480
@@ -41,7 +46,7 @@ func emptyExtraBytes() int64 {
 // countExtra follows the addition of samples of some size to e, whose extraBytes were before.
 func (sh *Shard) countExtra(e *head.Extra, before, size int64) {
 	sh.unflushed += size
-	sh.counts.overhead += extraBytes(e) - before - size
+	sh.counts.extraBytes += extraBytes(e) - before
 }
 
 // appendHistogram stores a histogram that is later than its series' other samples.

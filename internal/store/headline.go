@@ -49,7 +49,7 @@ func (l *shardLock) publish() {
 		position: sh.history.Last, floor: sh.floor, listing: sh.listing,
 		removals: sh.mover.Removals(), hasSuspects: !sh.suspects.IsEmpty(), moves: sh.moves.State,
 		series: int64(int(sh.live.series.Len()) - sh.live.streams), histograms: int64(sh.live.histograms),
-		flushable: Flushable{Samples: sh.unflushed + sh.counts.overhead, Retired: sh.retiredBytes()},
+		flushable: sh.flushable(),
 	})
 }
 

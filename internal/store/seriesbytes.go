@@ -12,7 +12,7 @@ type SeriesMemory struct {
 	ChunkBytes int64
 }
 
-// SeriesMemory is as of the last entry that defined series or changed the counts, or the last Review. It takes no lock.
+// SeriesMemory is as of the last entry that may have changed it, or the last Review. It takes no lock.
 func (sh *Shard) SeriesMemory() SeriesMemory {
 	chunks := sh.headline().histograms * openChunkBytes
 	return SeriesMemory{

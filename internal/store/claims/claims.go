@@ -106,7 +106,10 @@ func (c *claimant) offer() batch.Cause {
 			p.Level = c.h.Count
 		}
 		c.wasPut = false
-		cause = c.writersOf(slot).Offer(c.claim, p, c)
+		state := c.writersOf(slot)
+		before := state.Bytes()
+		cause = state.Offer(c.claim, p, c)
+		c.writers.bytes += state.Bytes() - before
 		if !c.wasPut { // The series decides for those that are set apart from it, so it stays live for them.
 			c.sh.KeepLive(slot)
 		}

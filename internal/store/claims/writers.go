@@ -11,11 +11,12 @@ import (
 type Writers struct {
 	bySlot []*writers.Series // Other series have nil, or are past its end.
 	series int64             // that are not nil
+	bytes  int64             // of those
 }
 
-// Bytes returns the memory that the state takes, if each series has one writer.
+// Bytes returns the memory that the state takes.
 func (ws *Writers) Bytes() int64 {
-	return int64(cap(ws.bySlot))*int64(unsafe.Sizeof(ws.bySlot[0])) + ws.series*writers.SeriesBytes
+	return int64(cap(ws.bySlot))*int64(unsafe.Sizeof(ws.bySlot[0])) + ws.bytes
 }
 
 // Has reports whether OTLP senders write a live series.
@@ -31,6 +32,7 @@ func (ws *Writers) set(slot uint32, state *writers.Series) {
 	if ws.bySlot[slot] == nil {
 		ws.series++
 	}
+	ws.bytes += state.Bytes() - ws.bySlot[slot].Bytes()
 	ws.bySlot[slot] = state
 }
 
@@ -42,6 +44,7 @@ func (ws *Writers) Forget(slot uint32) {
 	if ws.bySlot[slot] != nil {
 		ws.series--
 	}
+	ws.bytes -= ws.bySlot[slot].Bytes()
 	ws.bySlot[slot] = nil
 	for n := len(ws.bySlot); n > 0 && ws.bySlot[n-1] == nil; n-- {
 		ws.bySlot = ws.bySlot[:n-1]
@@ -66,6 +69,7 @@ func Read(r *wire.Reader, isLive func(slot uint32) bool) (ws Writers) {
 		if r.Bool() {
 			state = writers.Read(r)
 			ws.series++
+			ws.bytes += state.Bytes()
 		}
 		if state != nil && !isLive(uint32(len(ws.bySlot))) {
 			r.Failf("an OTLP state for slot %d, which is free", len(ws.bySlot))

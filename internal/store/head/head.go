@@ -59,6 +59,7 @@ type generation struct {
 	tables paged.List[Table] // the first of each strip, by its number; those that are missing are empty
 	splits []Table           // see Table.next
 	slabs  []slab
+	bytes  int // of the tables' data
 }
 
 // Arena holds a shard's strips and their samples. The zero value is empty.
@@ -153,16 +154,14 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 		}
 	}
 
-	capacity := len(a.firstTable(p.Strip).data)
+	before := a.capacityOf(p.Strip)
 	_, size = a.appendAny(t, i, time, v, previous)
-	if len(a.firstTable(p.Strip).data) != capacity {
-		a.noteGrowth(p.Strip, slabShare)
-	}
+	a.noteChange(p.Strip, before, slabShare)
 	return size
 }
 
 // appendAny appends to a lane of t, whatever change of t that takes. It returns the table that the lane is in then. The caller
-// must call noteGrowth.
+// must call noteChange.
 func (a *Arena) appendAny(t *Table, i int, time int64, v, previous float64) (_ *Table, size int) {
 	size = -t.size()
 	row, ok := t.rowFor(i, time)

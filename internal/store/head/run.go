@@ -7,7 +7,7 @@ func (a *Arena) AppendRun(b *Buffer, times []int64, values []float64) (size int)
 	size = a.Append(b, times[0], values[0])
 	p := b.Place()
 	i := int(p.Lane)
-	capacity := len(a.firstTable(p.Strip).data)
+	capacity := a.capacityOf(p.Strip)
 	t, _ := a.Current(p.Strip, p.mask())
 	for k := 1; k < len(times); k++ {
 		t.reserve(int(t.start), int(t.track(i).to)+len(times)-k, int(t.stride))
@@ -22,9 +22,7 @@ func (a *Arena) AppendRun(b *Buffer, times []int64, values []float64) (size int)
 		size += added
 	}
 	b.remember(values[len(values)-1])
-	if len(a.firstTable(p.Strip).data) != capacity {
-		a.noteGrowth(p.Strip, historyShare)
-	}
+	a.noteChange(p.Strip, capacity, historyShare)
 	return size
 }
 

@@ -65,18 +65,42 @@ func (s *slab) release() {
 	}
 }
 
+// capacity is the bytes of data of a strip's first table, and of its others.
+type capacity struct{ first, splits int }
+
+func (a *Arena) capacityOf(strip uint32) capacity {
+	t := a.firstTable(strip)
+	c := capacity{first: len(t.data)}
+	for t.next != 0 {
+		t = &a.current.splits[t.next-1]
+		c.splits += len(t.data)
+	}
+	return c
+}
+
+// noteChange follows appends to a strip that may have made its tables grow.
+func (a *Arena) noteChange(strip uint32, before capacity, share int) {
+	now := a.capacityOf(strip)
+	a.current.bytes += now.splits - before.splits
+	if now.first != before.first {
+		a.noteGrowth(strip, share)
+	}
+}
+
 // noteGrowth follows each move of a strip's first table to memory of its own.
 func (a *Arena) noteGrowth(strip uint32, share int) {
 	g := &a.current
 	n := strip / slabStrips
 	g.slabs = extend(g.slabs, int(n)+1)
 	s := &g.slabs[n]
+	before := s.size + s.outside
 	s.outside += len(g.tables.At(strip).data)
 	if s.outside > max(s.size/share, leastOutside) {
 		old := *s
 		*s = a.gather(n*slabStrips, min((n+1)*slabStrips, g.tables.Len(), a.all.Len()))
 		old.release()
 	}
+	g.bytes += s.size + s.outside - before
 }
 
 // gather moves the first tables of the strips [from, to) to a new slab. Each gets room to grow,

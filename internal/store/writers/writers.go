@@ -56,8 +56,13 @@ type Series struct {
 	signs   signs
 }
 
-// SeriesBytes is the memory of a Series with one writer.
-const SeriesBytes = int64(unsafe.Sizeof(Series{}) + unsafe.Sizeof(life{}))
+// Bytes returns the memory that s takes. A nil Series takes none.
+func (s *Series) Bytes() int64 {
+	if s == nil {
+		return 0
+	}
+	return int64(unsafe.Sizeof(*s)) + int64(cap(s.lives))*int64(unsafe.Sizeof(life{}))
+}
 
 // New returns the state of a series whose newest sample has the given time, or None.
 func New(newest int64) *Series {

@@ -261,3 +261,22 @@ func TestANodeCatchesUpWithinItsMemory(t *testing.T) {
 	r.heal()
 	b.requireStored(2)
 }
+
+func TestAFullNodeTakesNoNewStreamsOfItsLiveSeries(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, func(cfg *Config) { withMemory(cfg, crampedMemory) })
+	r.heal()
+	scrape := func(replica string) []byte {
+		var b batch.Builder
+		for i := range 100 {
+			lset := labels.NewBuilder(labels.FromStrings("__name__", "m", "i", fmt.Sprint(i))).Set(batch.StreamLabel, replica).Labels()
+			b.Float(b.Define(lset), time.Now().UnixMilli(), 1)
+		}
+		return b.Append(nil)
+	}
+	require.Zero(t, r.refusedIn(scrape("")))
+	require.Zero(t, r.refusedIn(scrape("a")))
+	fillHeap(r.host(0))
+	require.Equal(t, 100, r.refusedIn(scrape("b")))
+	require.Zero(t, r.refusedIn(scrape("a")))
+}

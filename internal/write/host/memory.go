@@ -147,8 +147,12 @@ func (l *seriesLimit) measureLocked() {
 // sumShards needs mu.
 func (m *memoryMeter) sumShards() {
 	var series store.SeriesMemory
-	var largest, flushable, retired int64
+	var largest, tables, flushable, retired int64
 	for _, s := range m.slots.all() {
+		if t := s.keys.table.Load(); t != nil {
+			tables += t.Bytes()
+		}
+		tables += s.sweeper.endedBytes.Load()
 		sh := s.held.Load()
 		if sh == nil {
 			continue
@@ -165,6 +169,7 @@ func (m *memoryMeter) sumShards() {
 	}
 	m.memory.Series = series
 	m.memory.LargestShard = largest
+	m.memory.Tables = tables
 	m.memory.Flushable = flushable
 	m.retired.Store(retired)
 }

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
@@ -95,6 +96,8 @@ type node struct {
 	id               cluster.ID
 	dir              string
 	maxExemplarBytes int64
+	maxIndexBytes    int64
+	budget           *memory.Budget // of its store, or nil
 	syncErr          atomic.Pointer[error]
 	onSyncDir        atomic.Pointer[func(dir string)]
 	host             atomic.Pointer[Host] // nil while down
@@ -141,7 +144,9 @@ func (r *rig) start(i int) {
 
 func (r *rig) startUnlisted(i int) {
 	n := r.nodes[i]
-	st, err := store.Open(filepath.Join(n.dir, "store"), store.Options{SyncDir: n.syncDir, MaxExemplarBytes: n.maxExemplarBytes})
+	st, err := store.Open(filepath.Join(n.dir, "store"), store.Options{
+		SyncDir: n.syncDir, MaxExemplarBytes: n.maxExemplarBytes, MaxIndexBytes: n.maxIndexBytes, Budget: n.budget,
+	})
 	require.NoError(r.tb, err)
 	address, err := r.ports.Next(1) // Peers call a killed node's port, which no other test's node may take.
 	require.NoError(r.tb, err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
@@ -35,8 +36,9 @@ type sweeper struct {
 	flooredAt time.Duration // when the floor was last logged; 0 if that is not known
 	loggedAt  time.Duration // when this node last offered an entry
 
-	// inParts is set while an upkeep is being logged in parts. Only that field may be used outside the upkeep loop.
-	inParts atomic.Bool
+	// inParts is set while an upkeep is being logged in parts. Only the atomic fields may be used outside the upkeep loop.
+	inParts    atomic.Bool
+	endedBytes atomic.Int64 // of ended
 
 	horizonAt time.Duration // when this node last looked for files that may leave the disk
 
@@ -104,6 +106,7 @@ func (s *sweeper) search(sh *store.Shard, cullEvery, now time.Duration) (confirm
 		return nil
 	}
 	s.searchedAt = now
+	defer func() { s.endedBytes.Store(int64(cap(s.ended)) * int64(unsafe.Sizeof(batch.Ending{}))) }()
 	if cullEvery > 0 {
 		confirmed, s.ended = sh.Ended(time.Now(), s.ended)
 		return confirmed

@@ -3,6 +3,7 @@ package keys
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"harborline.example/tidemark/internal/batch"
@@ -18,6 +19,7 @@ type Table struct {
 	cells []cell // the homes, and after them those that have run over
 	homes int
 	used  int
+	bytes atomic.Int64 // of cells
 }
 
 // A table grows to leastLoad once it reaches mostLoad, in sixteenths.
@@ -61,6 +63,9 @@ func (t *Table) Has(key batch.SeriesKey) bool {
 func (t *Table) lineLocked(short uint32) uintptr {
 	return uintptr(unsafe.Pointer(unsafe.SliceData(t.cells))) + uintptr(t.home(short))*unsafe.Sizeof(cell{})
 }
+
+// Bytes returns about how much memory the table takes. It takes no lock.
+func (t *Table) Bytes() int64 { return t.bytes.Load() }
 
 // Grow makes room for so many more series.
 func (t *Table) Grow(series int) {
@@ -112,6 +117,7 @@ func (t *Table) resizeLocked(series int) {
 	old := t.cells
 	t.homes = series*16/leastLoad + 1
 	t.cells = make([]cell, t.homes, t.homes+runOver)
+	t.bytes.Store(int64(cap(t.cells)) * int64(unsafe.Sizeof(cell{})))
 	next := 0
 	for _, c := range old {
 		if c.short == 0 {

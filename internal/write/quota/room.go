@@ -54,6 +54,7 @@ type Memory struct {
 
 	Series       store.SeriesMemory
 	LargestShard int64 // the bytes of its series
+	Tables       int64 // of series' keys and of ended series. Only primaries have them, so they do not lower the limit
 	Flushable    int64 // samples and retired series, which a checkpoint frees
 
 	// others has the rest of the heap, such as indexes and buffers, at the last collections. The newest is first.
@@ -79,7 +80,7 @@ func (m *Memory) Collected(heap int64, now time.Time) {
 func (m *Memory) Counted() int64 { return m.seriesAtRest() + m.Flushable }
 
 // seriesAtRest returns what the series take just after a checkpoint.
-func (m *Memory) seriesAtRest() int64 { return m.Series.Bytes - m.Series.ChunkBytes }
+func (m *Memory) seriesAtRest() int64 { return m.Series.Bytes - m.Series.ChunkBytes + m.Tables }
 
 // checkpointBytes returns what the largest shard's checkpoint takes beyond checkpointPercent.
 func (m *Memory) checkpointBytes() int64 { return max(m.LargestShard-m.share(checkpointPercent), 0) }
@@ -105,7 +106,7 @@ func (m *Memory) Room() Room {
 
 	// A series that is refused at a limit is lost, so one collection in the middle of a large merge must not lower those.
 	checkpoint := m.checkpointBytes()
-	resident := m.share(residentPercent) - checkpoint - slices.Min(m.others[:])
+	resident := m.share(residentPercent) - checkpoint - m.Tables - slices.Min(m.others[:])
 	settled := m.share(residentPercent) - checkpoint - slices.Min(m.settled[:])
 	counted := min(m.share(countedPercent), settled/4*3) // as in cluster.Capacity.MaxMemoryWith
 	// Samples give way to series, down to the part that they are sure of.
@@ -113,7 +114,7 @@ func (m *Memory) Room() Room {
 	return Room{
 		Counted:  fit(counted),
 		Resident: fit(resident),
-		Most:     fit(m.share(mostPercent) - checkpoint - m.others[0] - samples),
+		Most:     fit(m.share(mostPercent) - checkpoint - m.Tables - m.others[0] - samples),
 
 		Bytes:        counted,
 		LargestShard: m.share(checkpointPercent) + checkpoint + settled - counted/3*4,

@@ -155,3 +155,51 @@ func FuzzReadFullness(f *testing.F) {
 		require.Equal(t, c, same)
 	})
 }
+
+func TestSamplesHaveWhatSeriesLeaveAndGiveWayToNewSeries(t *testing.T) {
+	m := Memory{Total: 100 * gib, Series: store.SeriesMemory{Weight: 500_000_000, Bytes: 50 * gib}}
+	room := m.SampleRoom()
+	require.InEpsilon(t, 25*gib, room.Late, 0.001)
+	require.Equal(t, room.Late/2, room.Checkpoint)
+	require.Equal(t, NoShortage, room.Shortage(room.Late))
+	require.True(t, room.Shortage(room.All).HoldsBack(true))
+	require.False(t, room.Shortage(room.All).HoldsBack(false))
+	require.True(t, room.Shortage(room.All+1).HoldsBack(false))
+
+	m.Flushable = room.Late
+	require.Greater(t, m.Room().Most, m.Series.Weight*14/10, "a backlog keeps no new series out")
+
+	m.Series.Bytes = 80 * gib
+	require.Equal(t, m.Total/leastSamplesPart, m.SampleRoom().Late, "known series always have some")
+}
+
+func TestTheChunksOfHistogramsLowerTheLimitAndBringNoCheckpoint(t *testing.T) {
+	const series = 60_000_000
+	m := Memory{Total: 100 * gib, Series: store.SeriesMemory{Weight: series, Bytes: 40 * gib, ChunkBytes: 30 * gib}, Flushable: 32 * gib}
+	require.InEpsilon(t, series, m.Room().Counted, 0.02)
+	require.EqualValues(t, 42*gib, m.Counted())
+	require.Greater(t, m.SampleRoom().Checkpoint, int64(40*gib))
+}
+
+func TestANewStreamOfALiveSeriesMeetsTheCeiling(t *testing.T) {
+	withNode(t, func(t *testing.T, n *node) {
+		api := of("api", "x")
+		require.Zero(t, n.scrape(api, 0, limit/2))
+		offer := func(need store.Need) batch.Cause {
+			now := time.Now()
+			ask := Ask{Group: store.GroupOf(api(0)), Weight: 1, Span: batch.Span{Oldest: now.UnixMilli(), Newest: now.UnixMilli()}, Need: need}
+			causes, reserved := n.ledger.Admit([]Ask{ask}, now)
+			require.Empty(t, reserved, "a pair's series counts once")
+			return causes[0]
+		}
+		n.ledger.SetRoom(Room{Counted: limit / 4, Resident: limit / 3, Most: limit})
+		require.Zero(t, offer(store.NeedsStream), "over the limit, but below the ceiling")
+
+		n.ledger.SetRoom(Room{Counted: limit, Resident: limit, Most: limit / 2})
+		require.Equal(t, batch.Crowded, offer(store.NeedsStream), "within the limit")
+
+		n.ledger.SetRoom(Room{Counted: limit / 4, Resident: limit / 3, Most: limit / 2})
+		require.Equal(t, batch.SeriesLimit, offer(store.NeedsStream))
+		require.Equal(t, batch.Crowded, offer(store.NeedsSpareStream), "a former name's stream will retire")
+	})
+}
