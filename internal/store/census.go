@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/pairs"
 	"harborline.example/tidemark/internal/store/segment"
@@ -220,7 +221,8 @@ const (
 	NeedsSeries
 	// NeedsStream is of one of the pairs.FreeStreams of a live series. It takes memory for as long as the series does.
 	NeedsStream
-	// NeedsSpareStream is of the streams between those. Mostly a replica has a new name, and its old stream will retire.
+	// NeedsSpareStream is of a stream that can wait for room. It is Tidemark's own, as a repair's is. Or it is between those two
+	// bounds, and then a replica mostly has a new name, whose old stream will retire.
 	NeedsSpareStream
 )
 
@@ -236,19 +238,21 @@ func (sh *Shard) NeedOf(lset labels.Labels) Need {
 		return NeedsSeries
 	case name == "":
 		return NeedsNothing
-	case !sh.live.at(slot).is(replicated):
-		return NeedsStream
 	}
-	if _, live := sh.live.find(pairs.StreamKey(key, pairs.ReplicaOf(name))); live {
-		return NeedsNothing
+	streams := 0
+	if sh.live.at(slot).is(replicated) {
+		if _, live := sh.live.find(pairs.StreamKey(key, pairs.ReplicaOf(name))); live {
+			return NeedsNothing
+		}
+		streams = sh.replicas.Of(slot).LiveStreams()
 	}
-	switch streams := sh.replicas.Of(slot).LiveStreams(); {
-	case streams < pairs.FreeStreams:
-		return NeedsStream
-	case streams < pairs.SureStreams:
+	switch {
+	case streams >= pairs.SureStreams:
+		return NeedsSeries
+	case streams >= pairs.FreeStreams, dedup.RoleOf(name) != dedup.Sent:
 		return NeedsSpareStream
 	}
-	return NeedsSeries
+	return NeedsStream
 }
 
 // NeedsRoom reports whether the series limit may refuse a series or a stream.

@@ -319,3 +319,19 @@ func TestKnownATargetsOwnTimestampsPassForMissedScrapes(t *testing.T) {
 	}
 	knownbug.Open(t, "pair-uneven-timestamps", err)
 }
+
+func TestWhatANewStreamNeeds(t *testing.T) {
+	sh := storetest.New(t)
+	needOf := func(replica string) store.Need {
+		return sh.NeedOf(storetest.Sample{Labels: named("m"), Replica: replica}.Stream())
+	}
+	require.Equal(t, store.NeedsSeries, needOf("a"))
+	sh.Append(named("m"), 1000, 1)
+	require.Equal(t, store.NeedsSpareStream, needOf(batch.RevisionStream(1)), "a repair waits, and is never refused")
+	for _, replica := range []byte("ab") {
+		require.Equal(t, store.NeedsStream, needOf(string(replica)))
+		offer(sh, "m", scraped{replica, 2000, 1})
+		require.Equal(t, store.NeedsNothing, needOf(string(replica)))
+	}
+	require.Equal(t, store.NeedsSpareStream, needOf("c"))
+}
