@@ -108,7 +108,7 @@ func TestImportReadsWhatABucketHolds(t *testing.T) {
 	c.Acked.Add(want...)
 	endpoint, cuts := cuttingOff(t, s3.HTTP)
 	for place, address := range map[string]string{"s3://tidemark/thanos": "s3://tidemark/thanos/?endpoint=" + endpoint, dir: "file://" + dir} {
-		loaded, stderr := load(c.Client, 0, "import", address)
+		loaded, stderr := load(c.Client, 1, "import", address, "--restart")
 		require.Equal(t, count(want), loaded.Stored)
 		require.Len(t, loaded.LeftOut, 3)
 		require.Contains(t, stderr, place+"/"+filepath.Base(coarse)+" is downsampled")
@@ -145,25 +145,28 @@ func TestImportWritesNothingIfAFileIsShorterThanItsMetaSays(t *testing.T) {
 func TestImportGivesEachTenantItsFolder(t *testing.T) {
 	rig.Parallel(t)
 	c, end, dir := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), t.TempDir()
-	for i, name := range []string{"a", "b", "damaged", "gone"} {
+	for i, name := range []string{"a", "b", "damaged", "gone", "left"} {
 		block := thanosBlock(t, filepath.Join(dir, name), `{"labels":{"__org_id__":"`+name+`"}}`, rig.Series("m", end-int64(i)*minute, end, minute, one))
 		if name == "damaged" {
 			putFile(t, filepath.Join(block, "index"), "no index")
 		}
 	}
 	putFile(t, filepath.Join(dir, "gone", "markers", "tenant-deletion-mark.json"), "{}")
+	putFile(t, filepath.Join(dir, "__markers__", "left", "tenant-deletion-mark.json"), "{}")
 	putFile(t, filepath.Join(dir, "__mimir_cluster", "mimir_cluster_seed.json"), "{}")
 	counts := func(tenant string) []float64 {
 		return c.Of(tenant).Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values()
 	}
-	require.Contains(t, c.Run("import", dir).Err, "4 of its folders do, such as a")
+	require.Contains(t, c.Run("import", dir).Err, "5 of its folders do, such as a")
 	require.Equal(t, 2, c.Run("import", dir, "--tenant-folders", "--tenant", "a").Code)
 
 	loaded, stderr := load(c.Client, 1, "import", dir, "--tenant-folders")
 	require.Contains(t, stderr, "tenant damaged: ")
-	require.Equal(t, []backup.LeftOut{{Name: filepath.Join(dir, "gone"), Why: "is of a tenant that is marked for deletion"}}, loaded.LeftOut)
+	const why = "is of a tenant that is marked for deletion"
+	require.Equal(t, []backup.LeftOut{{Name: filepath.Join(dir, "gone"), Why: why}, {Name: filepath.Join(dir, "left"), Why: why}}, loaded.LeftOut)
 	require.Equal(t, [][]float64{{1}, {2}}, [][]float64{counts("a"), counts("b")})
 	require.Empty(t, counts("gone"))
+	require.Empty(t, counts("left"))
 
 	require.NoError(t, os.RemoveAll(filepath.Join(dir, "damaged")))
 	for _, resumed := range []int64{3, 0} {

@@ -229,7 +229,7 @@ func TestImportStoresAllOfALogThatEndsInZeros(t *testing.T) {
 
 		require.NoError(t, os.WriteFile(filepath.Join(f.Dir(), "wal", "00000001"), nil, 0o600))
 		out = c.Run("import", f.Dir())
-		require.Zero(t, out.Code, out.Err)
+		require.Equal(t, 1, out.Code, out.Out)
 		require.Contains(t, out.Err, report)
 	}
 }

@@ -141,7 +141,9 @@ func TestImportPassesOverABlockThatACompactorHasReplaced(t *testing.T) {
 	for _, dir := range []string{replaced, alone} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, "deletion-mark.json"), []byte("{}"), 0o600))
 	}
-	load(c.Client, 0, "import", bucket)
+	loaded, stderr := load(c.Client, 0, "import", bucket)
+	require.Equal(t, []string{alone}, loaded.Marked)
+	require.Contains(t, stderr, alone+" is marked for deletion. It is imported")
 	require.Equal(t, []float64{2}, c.Ask(rig.Query{Expr: `count(m)`, End: now}).Values())
 	require.Empty(t, c.Ask(rig.Query{Expr: `m{is="deleted"}`, End: now}).Values())
 }

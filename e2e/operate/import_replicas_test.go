@@ -53,7 +53,7 @@ func TestEverySecondSampleMayBeLateAndComeFirstWithNoLabel(t *testing.T) {
 	rig.Parallel(t)
 	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
 	load(c.Client, 0, "import", thanosBlock(t, t.TempDir(), `{"labels":{"__out_of_order__":"true"}}`, rig.Series("m", end-30*minute+15*second, end, 30*second, one)))
-	load(c.Client, 0, "import", thanosBlock(t, t.TempDir(), "{}", rig.Series("m", end-30*minute, end, 30*second, one)))
+	load(c.Client, 0, "import", thanosBlock(t, t.TempDir(), "{}", rig.Series("m", end-30*minute, end, 30*second, one)), "--label", "__replica__=")
 	require.Equal(t, []float64{121}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
 }
 

@@ -135,7 +135,7 @@ func TestImportLeavesNothingOutUnasked(t *testing.T) {
 	require.Len(t, c.Check(rig.Query{Expr: "m", Start: now - 3*hour, End: now, Step: hour / 2}).Matrix, 2)
 
 	coarse := thanosBlock(t, bucket, `{"downsample":{"resolution":300000}}`, rig.Series("m", now, now, 1, one))
-	loaded, stderr := load(c.Client, 0, "import", bucket, from(now-2*hour), "--label", "replica=")
+	loaded, stderr := load(c.Client, 1, "import", bucket, from(now-2*hour), "--label", "replica=")
 	require.EqualValues(t, 5+3, loaded.Stored)
 	require.Contains(t, stderr, coarse+" is downsampled")
 

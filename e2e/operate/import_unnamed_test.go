@@ -76,12 +76,27 @@ func TestARestoreKeepsUnnamedReplicasApart(t *testing.T) {
 	requireCounts(from, end, 10, 10, 10)
 }
 
-func TestKnownAReplicaExactlyMidwayPassesForLateSamples(t *testing.T) {
+func TestAnImportAsksWhoseTheSamplesExactlyMidwayAre(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
 	c.Write(unnamedScrapes(end, second))
-	out := c.Run("import", unnamedBlock(t, end, 31*second))
-	require.Zero(t, out.Code, out.Err)
+	block := unnamedBlock(t, end, 31*second)
+	out := c.Run("import", block)
+	require.Equal(t, 2, out.Code, out.Out)
+	require.Contains(t, out.Err, "--label __replica__=NAME")
+	requireCounts(c.Client, end, 10, 10)
+	load(c.Client, 0, "import", block, "--label", "__replica__=b")
+	require.NoError(t, doubling(c.Client, end))
+}
+
+func TestKnownARestoredReplicaExactlyMidwayPassesForLateSamples(t *testing.T) {
+	rig.Parallel(t)
+	c, end, saved := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	c.Of("other").Write(unnamedScrapes(end, 31*second))
+	require.Zero(t, c.Run("backup", saved, "--tenant", "other").Code)
+	c.Write(unnamedScrapes(end, second))
+	out := c.Run("restore", saved, "--tenant", "anonymous")
+	require.Equal(t, 1, out.Code, out.Out)
 	require.Contains(t, out.Err, "If they are a second replica's, both now count")
 	knownbug.Limit(t, "midway-replica-passes-for-late", doubling(c.Client, end))
 }

@@ -67,8 +67,9 @@ func leastUp(c rig.Client, at int64) []float64 {
 func checkRecords(c rig.Client) {
 	t := c.T.(*testing.T)
 	for _, at := range []int64{fixtureTail, fixtureEnd} {
-		for metric, labels := range map[string]string{"named": `{"labels":{"__replica__":"a"}}`, "unnamed": "{}"} {
-			load(c, 0, "import", thanosBlock(t, t.TempDir(), labels, rig.Series(stamped(metric, at, ""), at-20*minute, at, 30*second, one)))
+		for metric, replica := range map[string]string{"named": "a", "unnamed": ""} {
+			block := thanosBlock(t, t.TempDir(), "{}", rig.Series(stamped(metric, at, ""), at-20*minute, at, 30*second, one))
+			load(c, 0, "import", block, "--label", "__replica__="+replica)
 		}
 		for metric, want := range map[string]float64{"deleted": 1, "unnamed": 81, "loaded": 21} {
 			require.Equal(t, []float64{want}, countOf(c, metric, at, false), metric)

@@ -44,14 +44,14 @@ type found struct {
 
 // findBlocks returns the blocks that each of paths is or directly holds. What a data folder has only in its write-ahead log
 // becomes blocks under scratch.
-func (j *Job) findBlocks(ctx context.Context, scratch string, paths []string) (all found, _ error) {
+func (j *Job) findBlocks(ctx context.Context, scratch string, paths []string, span Span) (all found, _ error) {
 	for i, path := range paths {
 		blocks, zeroed, err := j.blocksAt(ctx, filepath.Join(scratch, strconv.Itoa(i)), path)
 		if err != nil {
 			return all, err
 		}
 		if len(blocks) == 0 {
-			return all, errors.Join(j.explainNoBlocks(ctx, path), new(Loaded).noteZeroed(zeroed))
+			return all, errors.Join(j.explainNoBlocks(ctx, path), lostRecords(zeroed))
 		}
 		all.blocks = append(all.blocks, blocks...)
 		all.zeroed = append(all.zeroed, zeroed...)
@@ -63,7 +63,7 @@ func (j *Job) findBlocks(ctx context.Context, scratch string, paths []string) (a
 			unwanted[b.Dir] = true
 		}
 	}
-	all.blocks, all.leftOut = sift(all.blocks) // A replacement may have other labels than its sources.
+	all.blocks, all.leftOut = sift(all.blocks, span) // A replacement may have other labels than its sources.
 	all.blocks = slices.DeleteFunc(all.blocks, func(b Block) bool { return unwanted[b.Dir] })
 	all.leftOut = slices.DeleteFunc(all.leftOut, func(out LeftOut) bool { return unwanted[out.Name] })
 	if len(all.blocks)+len(all.leftOut) == 0 {
@@ -203,6 +203,11 @@ func readBlock(dir string) (Block, error) {
 
 // source names the Prometheus that wrote b.
 func (b Block) source() [2]string { return [2]string{b.folder, b.external(nil).String()} }
+
+// isInOrder is false for a block that says that it holds late samples.
+func (b Block) isInOrder() bool {
+	return !b.Compaction.FromOutOfOrder() && b.Thanos.Labels[lateLabel] == ""
+}
 
 // overlaps reports whether b may hold a sample in s.
 func (b Block) overlaps(s Span) bool {

@@ -61,6 +61,8 @@ type shift struct {
 type finding struct {
 	evidence
 	rival, doubt string
+	// twin is a series whose doubts all lie midway.
+	twin string
 	// mixed is a series that has rivals, and some of the source's own samples too.
 	mixed string
 }
@@ -348,6 +350,7 @@ func (c *comparison) record(at overlap, series labels.Labels, more evidence, isS
 	}
 	if isShared && c.isOwnBackup && m.own.stream == m.stored { // The stream's other samples have joined these since the backup.
 		more.doubts = 0
+		more.midway = 0
 	}
 	if c.depth == everySeries && m.own.stream == m.stored && more != (evidence{}) {
 		c.contested[series.Hash()] = true
@@ -362,6 +365,9 @@ func (c *comparison) record(at overlap, series labels.Labels, more evidence, isS
 	}
 	if more.doubts > 0 {
 		f.doubt = cmp.Or(f.doubt, series.String())
+	}
+	if more.midway > 0 && more.midway == more.doubts {
+		f.twin = cmp.Or(f.twin, series.String())
 	}
 	c.found[m] = f
 	c.lastStream = max(c.lastStream, m.stored)

@@ -61,7 +61,7 @@ func testStretchedBlock(t *testing.T, isCleaned bool) {
 	q, err := db.Querier(0, math.MaxInt64)
 	require.NoError(t, err)
 	addTimes(shown, q)
-	found, err := new(Job).findBlocks(t.Context(), t.TempDir(), []string{db.Dir()})
+	found, err := new(Job).findBlocks(t.Context(), t.TempDir(), []string{db.Dir()}, AllTime)
 	require.NoError(t, err)
 	for _, b := range found.blocks {
 		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -31,7 +32,7 @@ func (j *Job) importPaths(ctx context.Context, paths []string, given map[string]
 		return Loaded{}, nil, err
 	}
 	defer os.RemoveAll(scratch)
-	all, err := j.findBlocks(ctx, scratch, paths)
+	all, err := j.findBlocks(ctx, scratch, paths, span)
 	if err != nil {
 		return Loaded{}, nil, err
 	}
@@ -50,18 +51,26 @@ func (j *Job) importPaths(ctx context.Context, paths []string, given map[string]
 		}
 		return !b.overlaps(span)
 	})
+	for _, b := range blocks {
+		if b.marked {
+			l.result.Marked = append(l.result.Marked, b.Dir)
+		}
+	}
 	for _, own := range bySource(blocks) {
 		l.path = writePath
 		if keepsReplica[own[0].source()] {
 			l.path += keepReplica
+		}
+		l.twins = askAboutTwins
+		if _, isSaid := given[replicaLabel]; isSaid || !slices.ContainsFunc(own, Block.isInOrder) {
+			l.twins = mergeTwins
 		}
 		if err := l.importSource(ctx, own, own[0].external(given)); err != nil {
 			return l.result, nil, fmt.Errorf("the import is unfinished, and the same command resumes it: %w", err)
 		}
 		ledgers = append(ledgers, l.ledger)
 	}
-	err = l.result.noteZeroed(all.zeroed)
-	return l.result, ledgers, err
+	return l.result, ledgers, errors.Join(lostRecords(all.zeroed), lostBlocks(all.leftOut))
 }
 
 // prepareImport fails if the blocks cannot be imported whole.

@@ -20,10 +20,12 @@ type evidence struct {
 	rivals int
 	// doubts may be another replica's scrapes, or late samples of the same sender.
 	doubts int
+	// midway are the doubts that would be rivals, but for lying exactly midway. So would every second sample, if it were late.
+	midway int
 }
 
 func (e evidence) plus(more evidence) evidence {
-	return evidence{e.rivals + more.rivals, e.doubts + more.doubts}
+	return evidence{e.rivals + more.rivals, e.doubts + more.doubts, e.midway + more.midway}
 }
 
 // interleave compares the times that a load and a stream have of one series. Both ascend.
@@ -61,11 +63,15 @@ func interleave(load, stream []int64) (found evidence) {
 		if shorter == 0 {
 			shorter = max(own, theirs)
 		}
+		sharesInterval := own > 0 && equalGaps(own, theirs)
 		switch {
-		case own > 0 && equalGaps(own, theirs) && distance < own/2-own/midwayTolerance:
+		case sharesInterval && distance < own/2-own/midwayTolerance:
 			found.rivals++
 		case shorter == 0 || distance < shorter-shorter/gapTolerance:
 			found.doubts++
+			if sharesInterval && distance <= own/2+own/midwayTolerance {
+				found.midway++
+			}
 		}
 	}
 	return found

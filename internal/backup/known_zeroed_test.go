@@ -36,30 +36,3 @@ func TestKnownZeroedLastRecordsOfAClosedSegmentPassForPadding(t *testing.T) {
 	}
 	knownbug.Limit(t, "import-passes-zeroed-end", broken)
 }
-
-// Prometheus has crashed, so the segment has no padding, and has gone on in the next. The damage comes later.
-func TestKnownZeroedLastRecordsBeforeARestartFailNoImport(t *testing.T) {
-	dir := t.TempDir()
-	log, err := wlog.New(nil, nil, filepath.Join(dir, "wal"), compression.None)
-	require.NoError(t, err)
-	path := wlog.SegmentName(log.Dir(), 0)
-	logAndRead := func(at int64) []byte {
-		require.NoError(t, log.Log(new(record.Encoder).Samples([]record.RefSample{{Ref: 1, T: at, V: 0.1}}, nil)))
-		segment, err := os.ReadFile(path)
-		require.NoError(t, err)
-		return segment
-	}
-	first, both := logAndRead(1), logAndRead(2)
-	require.NoError(t, log.Close())
-	clear(both[len(first):])
-	require.NoError(t, os.WriteFile(path, both, 0o600))
-	require.NoError(t, os.WriteFile(wlog.SegmentName(log.Dir(), 1), nil, 0o600))
-
-	var loaded Loaded
-	var broken error
-	if found, err := copyLogs(t.TempDir(), dir); err == nil && loaded.noteZeroed(found.zeroed) == nil {
-		require.Len(t, loaded.Zeroed, 1)
-		broken = errors.New("the import lacks the second record, and only warns")
-	}
-	knownbug.Limit(t, "import-refuses-trailing-zeros", broken)
-}

@@ -54,6 +54,8 @@ type Loaded struct {
 	// Resumed are those of Stored that an earlier run of an import has stored, and this one has not sent again.
 	Resumed int64     `json:"resumed,omitempty"`
 	LeftOut []LeftOut `json:"left_out,omitempty"`
+	// Marked are blocks that are imported although they are marked for deletion, since no others replace them.
+	Marked []string `json:"marked,omitempty"`
 	// OtherTenants were left out, since the restore is not for their tenants. Note says where the default tenant's went.
 	OtherTenants int64  `json:"other_tenants,omitempty"`
 	Note         string `json:"note,omitempty"`
@@ -71,12 +73,12 @@ type Loaded struct {
 	Streams []string `json:"streams,omitempty"`
 	// Doubtful is a series whose samples were put among others that may be a second replica's.
 	Doubtful string `json:"doubtful,omitempty"`
+	// Midway is such a series whose samples all lie exactly midway between the others, as a second replica's may.
+	Midway string `json:"midway,omitempty"`
 	// Uncompared is why some series could not be compared with the cluster's.
 	Uncompared string `json:"uncompared,omitempty"`
 	// Doubled is a series whose stream got another replica's scrapes during the load.
 	Doubled string `json:"doubled,omitempty"`
-	// Zeroed describes the segments of a log that end in zeros, and that Prometheus has gone on from.
-	Zeroed []string `json:"zeroed,omitempty"`
 }
 
 func (l *Loaded) samples() int64 { return l.Stored + l.Skipped + l.Expired + l.Rejected }
@@ -85,6 +87,7 @@ func (l *Loaded) add(more Loaded) {
 	l.Stored += more.Stored
 	l.Resumed += more.Resumed
 	l.LeftOut = append(l.LeftOut, more.LeftOut...)
+	l.Marked = append(l.Marked, more.Marked...)
 	l.Skipped += more.Skipped
 	l.Expired += more.Expired
 	l.Floor = max(l.Floor, more.Floor)
@@ -94,6 +97,7 @@ func (l *Loaded) add(more Loaded) {
 	l.KeptNamespaces += more.KeptNamespaces
 	l.Streams = append(l.Streams, more.Streams...)
 	l.Doubtful = cmp.Or(l.Doubtful, more.Doubtful)
+	l.Midway = cmp.Or(l.Midway, more.Midway)
 	l.Uncompared = cmp.Or(l.Uncompared, more.Uncompared)
 	l.Doubled = cmp.Or(l.Doubled, more.Doubled)
 }
@@ -107,6 +111,7 @@ type loader struct {
 	cluster export.Description // when the load began
 	// isOwnBackup says that it restores a backup of this very cluster.
 	isOwnBackup bool
+	twins       twinPolicy
 	lanes       []*lane // are kept for their memory
 	isUncounted bool    // in Progress
 	ledger      *ledger // of the source that an import is at

@@ -105,7 +105,7 @@ func (s *server) queried() map[string]float64 {
 
 func (s *server) imported() map[string]float64 {
 	got := map[string]float64{}
-	found, err := new(Job).findBlocks(s.t.Context(), s.t.TempDir(), []string{s.Dir()})
+	found, err := new(Job).findBlocks(s.t.Context(), s.t.TempDir(), []string{s.Dir()}, AllTime)
 	require.NoError(s.t, err)
 	for _, b := range found.blocks {
 		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)

@@ -17,8 +17,15 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-// A bucket of Mimir or Cortex has a folder of blocks for each tenant. This file in it says that the tenant is being deleted.
-const tenantDeletionMark = "markers/tenant-deletion-mark.json"
+// A bucket of Mimir or Cortex has a folder of blocks for each tenant. This file says that the tenant is being deleted.
+const tenantDeletionMark = "tenant-deletion-mark.json"
+
+// isDeleted looks among sorted keys for a tenant's mark. Mimir keeps it in the tenant's folder, as Cortex did until 2023.
+func isDeleted(tenant string, keys []string) bool {
+	_, isInside := slices.BinarySearch(keys, tenant+"/markers/"+tenantDeletionMark)
+	_, isBeside := slices.BinarySearch(keys, "__markers__/"+tenant+"/"+tenantDeletionMark)
+	return isInside || isBeside
+}
 
 // tenantFolders returns the folders directly under an address that hold blocks, and for each whether it is marked for deletion.
 func tenantFolders(ctx context.Context, address string) (map[string]bool, error) {
@@ -29,7 +36,7 @@ func tenantFolders(ctx context.Context, address string) (map[string]bool, error)
 	folders := map[string]bool{}
 	for _, key := range keys {
 		if names := strings.Split(key, "/"); len(names) == 3 && names[2] == metaFile {
-			_, folders[names[0]] = slices.BinarySearch(keys, names[0]+"/"+tenantDeletionMark)
+			folders[names[0]] = isDeleted(names[0], keys)
 		}
 	}
 	return folders, nil

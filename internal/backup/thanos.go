@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 
+	"github.com/oklog/ulid/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/fault"
@@ -19,6 +20,10 @@ type thanosMeta struct {
 		Name string `json:"rel_path"`
 		Size int64  `json:"size_bytes"` // 0 if it is not given
 	} `json:"files"`
+	// Rewrites has the sources of each block that this one is a rewrite of. Compaction.Sources then begins anew.
+	Rewrites []struct {
+		Sources []ulid.ULID `json:"sources"`
+	} `json:"rewrites"`
 }
 
 // external returns the labels that b's series get if they lack them: its own, and then those of given. An empty one in

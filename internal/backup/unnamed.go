@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -86,6 +87,9 @@ func (l *loader) load(ctx context.Context, from source) error {
 func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bool) error {
 	before, moves, err := l.choose(ctx, from)
 	if err != nil {
+		return err
+	}
+	if err := l.judgeTwins(before, moves); err != nil {
 		return err
 	}
 	l.report(before, moves)
@@ -194,6 +198,30 @@ func (c *comparison) fitsBetter(own tenantStream, a, b unnamedStream) bool {
 		return false
 	}
 	return inB.rivals > 0 || (exists && inA.doubts < inB.doubts)
+}
+
+// twinPolicy is what a load does if a series lies exactly midway between the cluster's scrapes.
+type twinPolicy int
+
+const (
+	reportTwins twinPolicy = iota // A restore has no flag to answer with.
+	askAboutTwins
+	mergeTwins // They are known to be one sender's.
+)
+
+func (l *loader) judgeTwins(c *comparison, moves map[tenantStream]unnamedStream) error {
+	for own, to := range moves {
+		twin := c.found[meeting{own, to}].twin
+		switch {
+		case twin == "" || l.twins == mergeTwins:
+		case l.twins == reportTwins:
+			l.result.Midway = twin
+		default:
+			return fault.Invalid("nothing was written of the blocks that have %s, since its samples lie exactly midway between the cluster's. "+
+				"If they are a second replica's, name it with --label __replica__=NAME. If they are the same sender's, give --label __replica__=", twin)
+		}
+	}
+	return nil
 }
 
 // report notes for the operator what was guessed.

@@ -43,7 +43,7 @@ func copyLogs(scratch, dir string) (found logs, _ error) {
 				return err
 			}
 			if zeros > 0 {
-				found.zeroed = append(found.zeroed, zeroedEnd{filepath.Join(dir, segment), zeros, isLast})
+				found.zeroed = append(found.zeroed, zeroedEnd{filepath.Join(dir, segment), zeros})
 			}
 			return checkSegment(filepath.Join(scratch, segment), isLast)
 		})

@@ -116,7 +116,7 @@ func TestZerosThatFillNoPageAreNotTakenForPadding(t *testing.T) {
 			found, err := copyLogs(t.TempDir(), dir)
 			if kept%(fragmentHeader+len(one)) == 0 {
 				require.NoError(t, err)
-				require.Equal(t, []zeroedEnd{{path, int64(len(whole) - kept), isLast}}, found.zeroed)
+				require.Equal(t, []zeroedEnd{{path, int64(len(whole) - kept)}}, found.zeroed)
 				continue
 			}
 			require.ErrorContains(t, err, path+" is damaged", "%d bytes are left, last segment: %t", kept, isLast)

@@ -13,22 +13,13 @@ import (
 type zeroedEnd struct {
 	path  string
 	bytes int64
-	// isLast says that Prometheus has not gone on in another segment, as it does once it has recovered from a power cut.
-	isLast bool
 }
 
-func (z zeroedEnd) String() string {
-	return fmt.Sprintf("%s is damaged: its last %d bytes are zeros, so any samples that they held are lost", z.path, z.bytes)
-}
-
-// noteZeroed follows an import. Damage that Prometheus has recovered from is no failure, just as when it has repaired a log.
-func (l *Loaded) noteZeroed(list []zeroedEnd) (err error) {
+// lostRecords fails if there is any zeroedEnd. Nothing tells whether Prometheus had ever answered from what the zeros replace.
+func lostRecords(list []zeroedEnd) (err error) {
 	for _, z := range list {
-		if z.isLast {
-			err = errors.Join(err, fmt.Errorf("%s. Nothing else is left out for that", z))
-		} else {
-			l.Zeroed = append(l.Zeroed, z.String())
-		}
+		err = errors.Join(err, fmt.Errorf("%s is damaged: its last %d bytes are zeros, so any samples that they held are lost. "+
+			"Nothing else is left out for that", z.path, z.bytes))
 	}
 	return err
 }

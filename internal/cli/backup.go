@@ -88,11 +88,14 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 	} else if err == nil && l.Stored == 0 && l.Skipped > 0 {
 		err = errors.New("no sample lies between --from and --to")
 	}
-	for _, damage := range l.Zeroed {
-		fmt.Fprintln(c.err, printable("Warning: "+damage+". Prometheus has gone on without them, as after a power cut."))
+	for _, name := range l.Marked {
+		fmt.Fprintln(c.err, printable("Warning: "+name+" is marked for deletion. It is imported, since no other block replaces it."))
 	}
 	nameLeftOut(c, l.LeftOut)
 	warnOfReplicas(c, l)
+	if l.Midway != "" {
+		err = errors.Join(err, fmt.Errorf("the samples of %s lie exactly midway between the cluster's, so each scrape probably counts twice", l.Midway))
+	}
 	if l.Doubled != "" {
 		err = errors.Join(err, fmt.Errorf("another replica's scrapes of %s were stored with no name during this load, so both now count. %s", l.Doubled, undoDoubling))
 	}

@@ -17,7 +17,7 @@ A file with the record A and 300 zeros may have lost a record B to the power cut
 | has a successor | 0, with a warning | Prometheus has restarted and gone on, as after one of its repairs, which pass too. |
 
 **Open.** If later damage zeroes exactly the last whole records of a segment in which Prometheus once crashed, that is now a warning, where it was an error.
-A damaged log is promised to stop the import, but this file equals one that a power cut left with nothing lost. `TestKnownZeroedLastRecordsBeforeARestartFailNoImport` shows it.
+A damaged log is promised to stop the import, but this file equals one that a power cut left with nothing lost. It has since become [an error again](import-exits-with-0-after-a-loss.md).
 
 **What else the folder could tell,** by reasoning alone. If the lost records held only samples that are in no full chunk yet, nothing: no file records a segment's length.
 If one defined a series that was scraped after the restart, later samples use a reference that nothing defines, where after a power cut Prometheus would have defined it again.

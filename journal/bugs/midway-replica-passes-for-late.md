@@ -13,4 +13,4 @@
 
 The bytes are equal. `TestStoredFolders` has the second history, and the choice goes to it because it hides no sample. A pair with a second target has another offset there, which decides.
 
-**Test.** `TestKnownAReplicaExactlyMidwayPassesForLateSamples`.
+**Test.** `TestKnownARestoredReplicaExactlyMidwayPassesForLateSamples`. An import now [stops and asks](import-exits-with-0-after-a-loss.md).
