@@ -52,7 +52,9 @@ func expressionOf(s source) *expression {
 		if e := knownExpression(s); e != nil {
 			return e
 		}
-		s.text = strings.Clone(s.text) // It may be a small part of a query.
+		if len(s.text) <= longText {
+			s.text = strings.Clone(s.text) // It may be a small part of a query.
+		}
 		e := &expression{source: s, survey: sync.OnceValue(s.examine)}
 		ref := weak.Make(e)
 		other, isTaken := expressions.LoadOrStore(s, ref)

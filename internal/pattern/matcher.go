@@ -14,6 +14,9 @@ import (
 // promptCompile is the most steps that are compiled wherever they are needed. They take about a millisecond.
 const promptCompile = 4096
 
+// An expression of over longText bytes is not copied for each matcher.
+const longText = 64 << 10
+
 // A handle is one matcher's way to its expression. It holds on to the program only once that matcher has needed it, so a plan
 // keeps none alive.
 type handle struct {
@@ -77,7 +80,7 @@ func (h *handle) effort() int {
 // Defer returns a matcher whose expression is neither checked nor compiled until it is needed. Decoders use it. Whoever may hold
 // a lock when it matches calls Compile first. An expression that Compile refuses matches nothing.
 //
-// Its SetMatches knows only lists, and its Prefix nothing. OutlineOf knows both.
+// Its SetMatches knows only short lists, and its Prefix nothing. OutlineOf knows both.
 func Defer(kind labels.MatchType, name, value string) *labels.Matcher {
 	if !IsRegexp(kind) {
 		return &labels.Matcher{Type: kind, Name: name, Value: value}
@@ -90,7 +93,7 @@ func (h *handle) matcher(kind labels.MatchType, name string) *labels.Matcher {
 		return graft(labels.Matcher{Type: kind, Name: name, Value: e.text}, h, e.matches, e.set, e.prefix)
 	}
 	var set []string
-	if strings.Count(h.text, "|") < maxSet && h.isList() {
+	if len(h.text) <= longText && strings.Count(h.text, "|") < maxSet && h.isList() {
 		set = setOf(valuesOf(h.text))
 	}
 	return graft(labels.Matcher{Type: kind, Name: name, Value: h.text}, h, h.Matches, set, "")

@@ -1,6 +1,7 @@
 package pattern
 
 import (
+	"cmp"
 	"iter"
 	"strings"
 
@@ -38,13 +39,16 @@ func matcherExpressions(text string) iter.Seq[written] {
 	}
 }
 
+// callWeight is how many times a range under (?i) counts in a call. Each run compiles it again, and cannot be interrupted.
+const callWeight = 25
+
 // AddCalls adds the expressions that a query compiles while it runs.
 func (t *Tally) AddCalls(expr parser.Expr) (err error) {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if call, ok := node.(*parser.Call); ok && call.Func.Name == "label_replace" {
 			parser.Inspect(call.Args[4], func(arg parser.Node, _ []parser.Node) error {
 				if s, ok := arg.(*parser.StringLiteral); ok {
-					err = t.Add(s.Val)
+					err = cmp.Or(t.Add(s.Val), t.add((callWeight-1)*foldEffort(s.Val)))
 				}
 				return nil
 			})

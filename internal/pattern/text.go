@@ -1,6 +1,7 @@
 package pattern
 
 import (
+	"crypto/rand"
 	"regexp"
 	"slices"
 	"strconv"
@@ -51,8 +52,11 @@ func Escape(printed string) string { return strings.ReplaceAll(printed, "\ufffd"
 
 // Print is expr.String(), in a form that parses again. Prometheus prints sum by ("nan") with no quotes, and then refuses that.
 // Nobody may read expr meanwhile.
-func Print(expr parser.Expr) string {
-	const mark = "\U0010ffff" // A name that has it is quoted.
+func Print(expr parser.Expr) string { return PrintAs(expr, expr.String) }
+
+// PrintAs is Print for a text that a function makes of parts of expr.
+func PrintAs(expr parser.Expr, text func() string) string {
+	mark := " " + rand.Text() // A name that has it is quoted, and no other string has it.
 	var marked []*string
 	markKeywords := func(names []string) {
 		for i, name := range names {
@@ -71,13 +75,13 @@ func Print(expr parser.Expr) string {
 		}
 		return nil
 	})
-	text := expr.String()
+	printed := text()
 	for _, name := range marked {
 		quoted := strconv.Quote(*name)
 		*name = strings.TrimSuffix(*name, mark)
-		text = strings.Replace(text, quoted, strconv.Quote(*name), 1)
+		printed = strings.ReplaceAll(printed, quoted, strconv.Quote(*name))
 	}
-	return Escape(text)
+	return Escape(printed)
 }
 
 // SelectorText prints some matchers as Respell leaves them.

@@ -4,7 +4,7 @@
 
 | what is refused | without the limit | test |
 |---|---|---|
-| over 500 classes like `[^-]` in one request, such as 300 alternatives with two each. Since [choices that end alike are factored](../selecting.md#long-expressions), only if they all end differently | [every member compiles for minutes at each start](regex-in-plan-crash-loop.md) | `TestKnownHundredsOfDifferentChoicesWithWideClassesAreRefused` |
+| over 500 classes like `[^-]` in one request, such as 300 alternatives with two each. Since [choices that end alike are factored](../selecting.md#long-expressions), only if they all end differently | [every member compiles for minutes at each start](regex-in-plan-crash-loop.md) | [since fixed](../patterns-as-work.md): `TestHundredsOfDifferentChoicesWithWideClassesAreAnswered` |
 | a made label of over 4 MiB, or seconds of matching in `label_replace` | [any amount of memory, and no timeout](label-replace-kills-gateway.md) | `TestKnownSomeQueriesThatPrometheusAnswersAreRefused` |
 | times outside 1678 to 2262, where Prometheus' engine evaluates | its nanoseconds overflow | the same |
 | a `lookback_delta` under 1 ms | [it means five minutes](sub-millisecond-durations.md) | `TestKnownALookbackUnderAMillisecondIsNotAnswered` |

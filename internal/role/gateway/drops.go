@@ -14,6 +14,8 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/tenant/limit"
@@ -46,6 +48,9 @@ func (d drops) ruleOf(r *http.Request) (tenant.ID, *drop.Rule, error) {
 	}
 	if i := slices.IndexFunc(rule.Matchers, isOfNoSeries); i >= 0 {
 		return id, nil, fault.Invalid("a drop rule is for one tenant and for every replica of a pair, so it cannot have the label %s", rule.Matchers[i].Name)
+	}
+	if m := d.agent.Map(); m != nil && m.Level() < level.Repaired && !pattern.SuitsEarlier(rule.Matchers) {
+		return id, nil, fault.Invalid("a gateway of the previous release could ignore this rule, so it needs `tidemark upgrade finalize` first")
 	}
 	return id, rule, d.checkLevelForLists()
 }
