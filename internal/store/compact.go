@@ -101,11 +101,7 @@ func (sh *Shard) condense() error {
 
 // reserve takes room for a merge, if there is that much to spare. One that ran until the disk was full would take the log's.
 func (s *Store) reserve(inputs []*shardfile.File) (release func(), fits bool) {
-	var size int64
-	for _, f := range inputs {
-		size += f.WholeSize()
-	}
-	return s.reserveBytes(size)
+	return s.reserveBytes(shardfile.WholeSize(inputs))
 }
 
 func (s *Store) reserveBytes(size int64) (release func(), fits bool) {
@@ -117,12 +113,13 @@ func (s *Store) reserveBytes(size int64) (release func(), fits bool) {
 	return release, true
 }
 
+// pickLocalMerge passes over remote files, which an import leaves between the local ones.
 func (s *Store) pickLocalMerge(files []*shardfile.File, floor int64) []*shardfile.File {
 	span := shardfile.MergeSpan(files, floor)
 	if keep := s.tier.LocalRetention(); keep > 0 {
 		span = min(span, float64(keep.Milliseconds())/localShare)
 	}
-	return shardfile.PickMerge(files, span, s.fileBudget(), func(f *shardfile.File) bool { return !f.Remote() })
+	return shardfile.PickMerge(shardfile.LocalOf(files), span, s.fileBudget(), func(*shardfile.File) bool { return true })
 }
 
 func (s *Store) mergeOptions(floor int64, dense bool) segment.MergeOptions {

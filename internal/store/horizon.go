@@ -25,7 +25,7 @@ import (
 // noHorizon is before every time that a sample may have.
 func noHorizon() batch.Horizon { return batch.Horizon{Time: noSamples + 1} }
 
-// DueHorizon returns the horizon that the primary should log, if files have become older than the local retention.
+// DueHorizon returns the horizon that the primary should log, if files or parts of them are older than the local retention.
 // A horizon never goes back, so it goes by the map's clock, which no machine can move ahead.
 func (sh *Shard) DueHorizon(m *cluster.Map) (h batch.Horizon, due bool) {
 	keep := sh.store.tier.LocalRetention()
@@ -35,12 +35,36 @@ func (sh *Shard) DueHorizon(m *cluster.Map) (h batch.Horizon, due bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	h = sh.horizon
-	for _, f := range sh.published.covered(sh.files) {
-		if f.Newest() < m.Clock-keep.Milliseconds() {
+	oldBefore := m.Clock - keep.Milliseconds()
+	files := sh.published.covered(sh.files)
+	for _, f := range files {
+		if f.Newest() < oldBefore {
 			h = h.Max(batch.Horizon{Time: f.Newest() + 1, Index: f.Index})
 		}
 	}
+	h = h.Max(sh.horizonOfCut(files, shardfile.CutBefore(oldBefore, keep)))
 	return h, h != sh.horizon
+}
+
+// horizonOfCut returns the horizon that lets the old parts of some published files leave, or the present one. The caller holds mu.
+//
+// A horizon brings a checkpoint. If old samples keep trickling in, that makes another file to divide, and so on without end.
+// So the last checkpoint's file waits for the next, unless it has enough samples to pay for one.
+func (sh *Shard) horizonOfCut(files []*shardfile.File, cut shardfile.Cut) batch.Horizon {
+	const ampleSamples = 64 // for each live series
+	needed := sh.horizon
+	isDue := false
+	for _, f := range files {
+		if !cut.Divides(f) || (cut.Time <= sh.horizon.Time && f.Index <= sh.horizon.Index) {
+			continue
+		}
+		needed = needed.Max(batch.Horizon{Time: cut.Time, Index: f.Index})
+		isDue = isDue || f.Index < sh.published.position.Index || f.Samples >= ampleSamples*int64(sh.live.series.Len())
+	}
+	if !isDue {
+		return sh.horizon
+	}
+	return needed
 }
 
 // AwaitsOffload reports whether only a checkpoint is lacking for more files to leave the disk.

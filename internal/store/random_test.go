@@ -207,9 +207,13 @@ func checkReads(t *testing.T, sh *store.Shard, m *model, w *workload) []store.Se
 	for _, s := range found {
 		lset := sh.Labels(s)
 		require.True(t, index.Matches(lset, ms) && !seen[lset.String()], "%v for %v", lset, ms)
-		seen[lset.String()], pods = true, append(pods, lset.Get("pod"))
-		lset.Range(func(l labels.Label) { names = append(names, l.Name) })
+		seen[lset.String()] = true
 		checkSeries(t, sh, m, s, mint, maxt)
+		if w.leavesSlivers && len(m.times(m.series[lset.String()], mint, maxt)) == 0 {
+			continue
+		}
+		pods = append(pods, lset.Get("pod"))
+		lset.Range(func(l labels.Label) { names = append(names, l.Name) })
 	}
 	for name, s := range m.series {
 		if !seen[name] && index.Matches(s.lset, ms) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,14 +27,27 @@ type tieredShard struct {
 	bucket   *storetest.Bucket
 }
 
+func newTieredShard(t *testing.T, seed uint64, localRetention time.Duration) *tieredShard {
+	s := &tieredShard{t: t, w: newWorkload(seed), m: newModel(), bucket: &storetest.Bucket{LocalRetention: localRetention}}
+	s.w.leavesSlivers = localRetention > 0
+	for range 3 {
+		s.replicas = append(s.replicas, newReplica(t, t.TempDir()).using(s.bucket))
+	}
+	return s
+}
+
 // Primaries change, replicas follow the bucket late or never, crash and copy each other, and the log has late samples and deletions.
-func TestRemoteFilesMatchTheModel(t *testing.T) {
+func TestRemoteFilesMatchTheModel(t *testing.T) { checkRemoteFiles(t, 0) }
+
+// Late samples make most files wide, so remote and local ones share entries, and merges pass over each other's files.
+func TestDividedFilesMatchTheModel(t *testing.T) { checkRemoteFiles(t, shortLocalRetention) }
+
+const shortLocalRetention = 64 * step * time.Millisecond
+
+func checkRemoteFiles(t *testing.T, localRetention time.Duration) {
 	suite.Large(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		s := &tieredShard{t: t, w: newWorkload(seed), m: newModel(), bucket: new(storetest.Bucket)}
-		for range 3 {
-			s.replicas = append(s.replicas, newReplica(t, t.TempDir()).using(s.bucket))
-		}
+		s := newTieredShard(t, seed, localRetention)
 		var remote int64
 		for i := range 400 {
 			s.write()
@@ -53,15 +67,16 @@ func TestRemoteFilesMatchTheModel(t *testing.T) {
 }
 
 // The objects are only said to be missing, so every read can be checked, before a file is rebuilt and after.
-func TestRebuiltFilesMatchTheModel(t *testing.T) {
+func TestRebuiltFilesMatchTheModel(t *testing.T) { checkRebuiltFiles(t, 0) }
+
+func TestRebuiltPartsOfFilesMatchTheModel(t *testing.T) { checkRebuiltFiles(t, shortLocalRetention) }
+
+func checkRebuiltFiles(t *testing.T, localRetention time.Duration) {
 	suite.Large(t)
 	var rebuilds atomic.Int64
 	t.Cleanup(func() { require.Positive(t, rebuilds.Load()) })
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		s := &tieredShard{t: t, w: newWorkload(seed), m: newModel(), bucket: new(storetest.Bucket)}
-		for range 3 {
-			s.replicas = append(s.replicas, newReplica(t, t.TempDir()).using(s.bucket))
-		}
+		s := newTieredShard(t, seed, localRetention)
 		lender := newReplica(t, t.TempDir()) // It never follows the bucket.
 		for range 400 {
 			s.write()

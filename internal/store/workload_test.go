@@ -24,6 +24,8 @@ type workload struct {
 	defined []*source // by the last entry
 	// tame leaves out what Prometheus' TSDB treats otherwise: conflicts, sweeps and stale histograms.
 	tame bool
+	// leavesSlivers says that deletions often leave a remote life with no sample, which selections give and listings leave out.
+	leavesSlivers bool
 }
 
 type source struct {

@@ -169,7 +169,7 @@ func (x *exchange) readBack(ctx context.Context, f *shardfile.File) (samples *se
 	if f.Masked() {
 		samples, err = x.k.wholeSegment(ctx, f)
 	} else {
-		samples, err = w.spool(download)
+		samples, err = w.spool(f.WholeSize(), download)
 	}
 	if err != nil {
 		w.release()

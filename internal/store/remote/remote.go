@@ -3,7 +3,7 @@
 // A remote file has its samples in the bucket, and all else in a local stub. docs/internals/remote-files.md tells the whole story.
 //
 //	snapshot.go  a published checkpoint as objects, which an Inventory names, and from which restore.go makes a shard again
-//	offload.go   the primary makes remote files of old ones, for its next snapshot
+//	offload.go   the primary makes remote files of old ones, for its next snapshot, and divide.go takes the old part of a file
 //	follow.go    each replica adopts those that a saved inventory names, and drops what it has read back from them
 //	rebuild.go   a file whose object is lost is made again from another copy, such as those of kept.go
 //

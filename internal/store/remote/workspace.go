@@ -25,10 +25,7 @@ func (t *Tier) reserveWorkspace(files []*shardfile.File, freesDisk bool) (worksp
 	if !freesDisk {
 		return workspace{}, errNoRoom
 	}
-	var size int64
-	for _, f := range files {
-		size += f.WholeSize()
-	}
+	size := shardfile.WholeSize(files)
 	w := workspace{t, size, func() { t.offloadBytes.Add(-size) }}
 	if t.offloadBytes.Add(size)+t.offeredInMemory() > t.maxOffloadBytes {
 		w.release()
@@ -43,7 +40,7 @@ func (t *Tier) offeredInMemory() (size int64) {
 		files, _, _ := k.shard.Files()
 		for _, o := range k.currentOffers(files) {
 			if o.inMemory {
-				size += o.samples.Size()
+				size += o.size()
 			}
 		}
 	}
@@ -51,10 +48,16 @@ func (t *Tier) offeredInMemory() (size int64) {
 }
 
 // reserveOffer returns room for a remote file of some inputs. Of local ones it takes as many as fit.
-func (t *Tier) reserveOffer(inputs []*shardfile.File) (_ workspace, taken []*shardfile.File, _ error) {
+func (k *Keeper) reserveOffer(inputs []*shardfile.File, p *Published) (_ workspace, taken []*shardfile.File, _ error) {
 	isLocal := !inputs[0].Remote()
 	for {
-		w, err := t.reserveWorkspace(slices.Concat(inputs, shardfile.RemoteOf(inputs)), isLocal)
+		needed := slices.Clone(inputs)
+		for _, f := range inputs {
+			if _, isDivided := k.dividedAt(f, p); isDivided || f.Remote() { // It is copied before the merge.
+				needed = append(needed, f)
+			}
+		}
+		w, err := k.tier.reserveWorkspace(needed, isLocal)
 		if err == nil || !isLocal || len(inputs) == 1 {
 			return w, inputs, err
 		}
@@ -62,12 +65,12 @@ func (t *Tier) reserveOffer(inputs []*shardfile.File) (_ workspace, taken []*sha
 	}
 }
 
-// spool is Tier.spoolUnnamed in the workspace.
-func (w workspace) spool(fill func(io.Writer) error) (*segment.Segment, error) {
+// spool is Tier.spoolUnnamed in the workspace. size is about that of the segment, or 0 if that is unknown.
+func (w workspace) spool(size int64, fill func(io.Writer) error) (*segment.Segment, error) {
 	if w.inMemory == 0 {
 		return w.tier.spoolUnnamed(fill)
 	}
-	out := bytes.NewBuffer(make([]byte, 0, w.inMemory+w.inMemory/16)) // Each part of an object repeats its timelines.
+	out := bytes.NewBuffer(make([]byte, 0, size+size/16)) // Each part of an object repeats its timelines.
 	if err := fill(out); err != nil {
 		return nil, err
 	}

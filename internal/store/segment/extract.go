@@ -26,6 +26,7 @@ func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, other
 func (s *Segment) ExtractWith(ctx context.Context, out io.Writer, times Range, others []*Segment, retired Revision) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	w := NewWriter(out)
+	w.filtersRecords = s.recordFilter != nil
 	x := extraction{s: s, w: w, times: times, others: others, known: block.Samples{Reduce: block.Ignore}}
 	if s.Overlaps(times.MinT, times.MaxT) {
 		if err := s.each(ctx, w, x.record, x.strip); err != nil {

@@ -60,6 +60,17 @@ func RemoteOf(files []*File) []*File {
 	return slices.DeleteFunc(slices.Clone(files), func(f *File) bool { return !f.Remote() })
 }
 
+// LocalOf returns the others.
+func LocalOf(files []*File) []*File { return slices.DeleteFunc(slices.Clone(files), (*File).Remote) }
+
+// WholeSize adds up that of some files.
+func WholeSize(files []*File) (size int64) {
+	for _, f := range files {
+		size += f.WholeSize()
+	}
+	return size
+}
+
 // ContainsAll reports whether some files are all among others.
 func ContainsAll(files, some []*File) bool {
 	return !slices.ContainsFunc(some, func(f *File) bool { return !slices.Contains(files, f) })

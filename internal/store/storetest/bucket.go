@@ -25,6 +25,8 @@ import (
 type Bucket struct {
 	Latest   *remote.Inventory // nil before the first Save
 	Uploaded int64             // bytes
+	// LocalRetention is what Attach gives a store. With 0 no file is wide enough to be divided.
+	LocalRetention time.Duration
 
 	mu       sync.Mutex
 	objects  map[objects.Object][]byte
@@ -121,7 +123,7 @@ func (b *Bucket) Open(ctx context.Context, _ cluster.ShardID, o objects.Object, 
 }
 
 // Attach makes a store read the bucket. Its files leave the disk only by a horizon that the test logs.
-func (b *Bucket) Attach(s *store.Store) { s.UseBucket(b, math.MaxInt64) }
+func (b *Bucket) Attach(s *store.Store) { s.UseBucket(b, cmp.Or(b.LocalRetention, math.MaxInt64)) }
 
 // Lead does one round of a primary's work.
 func (b *Bucket) Lead(tb testing.TB, sh *store.Shard) {
