@@ -255,9 +255,14 @@ func having(series []labels.Labels, these labels.Labels) []labels.Labels {
 
 // look decodes the data of a look-up.
 func (j *Job) look(ctx context.Context, path string, data any) error {
+	return j.get(ctx, path, &struct{ Data any }{data})
+}
+
+// get decodes a reply of JSON.
+func (j *Job) get(ctx context.Context, path string, reply any) error {
 	r, err := j.call(ctx, path, "", nil)
 	if err = cmp.Or(err, r.err()); err != nil {
 		return err
 	}
-	return json.Unmarshal(r.body, &struct{ Data any }{data})
+	return json.Unmarshal(r.body, reply)
 }

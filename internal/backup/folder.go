@@ -18,8 +18,6 @@ import (
 
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/backup/frame"
-	"harborline.example/tidemark/internal/tenant"
-	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -42,8 +40,11 @@ type Manifest struct {
 	// Generations are those at its beginning. A metric that has moved since has a part of its own, after those of the shards.
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Namespaces is how many namespaces of rules it holds.
-	Namespaces int                          `json:"namespaces,omitempty"`
-	Quotas     map[tenant.ID]limit.Settings `json:"quotas,omitempty"`
+	Namespaces int `json:"namespaces,omitempty"`
+	// Quotas has no default quota, which 0.5.0 would take for a tenant's: see spelledOut. Only a backup of 0.6.0 has it here.
+	Quotas tenantSettings `json:"quotas,omitempty"`
+	// Settings takes the place of Quotas if the cluster had a default quota.
+	Settings tenantSettings `json:"settings,omitempty"`
 	// Tenants says whose it is. A backup of one tenant has that tenant's own names, and any other has stored names.
 	Tenants export.Tenants `json:"tenants,omitzero"`
 

@@ -65,6 +65,8 @@ type Loaded struct {
 	// Quotas were set. KeptQuotas were not, since their tenants have a quota or samples already.
 	Quotas     int `json:"quotas,omitempty"`
 	KeptQuotas int `json:"kept_quotas,omitempty"`
+	// Unfitted describes the settings that the cluster could not take as they were.
+	Unfitted []string `json:"unfitted,omitempty"`
 	// Rejected are those that the cluster will never take, and Rejection is why, for one of them.
 	Rejected  int64  `json:"rejected"`
 	Rejection string `json:"rejection,omitempty"`
@@ -229,7 +231,7 @@ func (w *lane) Add(s *frame.Series) error {
 	if end-from < len(s.T) {
 		w.note(Loaded{Skipped: int64(len(s.T) - (end - first)), Expired: int64(from - first), Floor: w.floor})
 	}
-	if s.Kind == frame.StandIns { // Their guesses are stored instead.
+	if s.Kind == frame.StandIns { // What they stand in for is stored instead.
 		w.note(Loaded{Stored: int64(end - from), Floor: w.floor})
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 )
 
 // Restore loads what the backup in dir holds in span, for the tenants of the job's requests.
@@ -44,13 +45,14 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if o.target.IsSeveral() {
 		return l.restoreEach(ctx, dir, o)
 	}
-	if err := l.restoreQuotas(ctx, m); err != nil {
+	if err := l.restoreQuotas(ctx, m, o); err != nil {
 		return Loaded{}, err
 	}
 	var r *reading
 	begin := func(bool) filler {
 		r = newReading(dir, m, &o)
 		r.withNotes = true
+		r.withoutRepairs = l.cluster.Level < level.Grown
 		return func(ctx context.Context, to sink) error {
 			if !m.Listed {
 				return r.fill(ctx, unpadder{to})
@@ -93,12 +95,13 @@ func Read(ctx context.Context, dir string, m *Manifest, sink frame.Sink) error {
 
 // reading deals out the parts of a backup.
 type reading struct {
-	dir       string
-	m         *Manifest
-	owners    *owners // nil to read all, under the names that it has
-	withNotes bool
-	taken     atomic.Int64
-	damaged   []error // by part
+	dir            string
+	m              *Manifest
+	owners         *owners // nil to read all, under the names that it has
+	withNotes      bool
+	withoutRepairs bool
+	taken          atomic.Int64
+	damaged        []error // by part
 }
 
 func newReading(dir string, m *Manifest, o *owners) *reading {
@@ -112,6 +115,7 @@ func (r *reading) fill(ctx context.Context, sink frame.Sink) error {
 	}
 	decoder := frame.NewDecoder()
 	decoder.WithNotes = r.withNotes
+	decoder.WithoutRepairs = r.withoutRepairs
 	decode := func(f frame.Frame) error { return decoder.Decode(f, sink) }
 	for i := int(r.taken.Add(1) - 1); i < len(r.m.Parts); i = int(r.taken.Add(1) - 1) {
 		path := partPath(r.dir, i)

@@ -32,7 +32,11 @@ func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, release, err := claim(dir, d)
+	blank := &Manifest{Cluster: d.ID(), Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed, Generations: d.Generations, Tenants: d.Tenants}
+	if err := j.keepSettings(ctx, blank, d.Quotas); err != nil {
+		return nil, err
+	}
+	m, release, err := claim(dir, blank)
 	if err != nil {
 		return nil, err
 	}
@@ -100,8 +104,8 @@ func pagesOf(d export.Description, part, metric string) string {
 	return fmt.Sprintf("%s/%s?%s&cursor=", export.Path, part, query.Encode())
 }
 
-// claim locks dir and returns the manifest to fill in.
-func claim(dir string, d export.Description) (_ *Manifest, release func(), err error) {
+// claim locks dir and returns the manifest to fill in: blank, or an earlier attempt's.
+func claim(dir string, blank *Manifest) (_ *Manifest, release func(), err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, nil, err
 	}
@@ -117,14 +121,14 @@ func claim(dir string, d export.Description) (_ *Manifest, release func(), err e
 	path := filepath.Join(dir, unfinishedFile)
 	m, err := readManifest(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		m = &Manifest{Cluster: d.ID(), Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed, Generations: d.Generations, Tenants: d.Tenants, Quotas: d.Quotas}
+		m = blank
 		if err = checkFree(dir); err == nil { // again, now that no other backup can finish
 			err = errors.Join(m.write(path), wire.SyncDir(filepath.Dir(filepath.Clean(dir))))
 		}
-	} else if err == nil && (m.Cluster != d.ID() || len(m.Parts) != d.Parts) {
+	} else if err == nil && (m.Cluster != blank.Cluster || len(m.Parts) != len(blank.Parts)) {
 		err = fault.Invalid("%s holds an unfinished backup of another cluster; choose a new folder", dir)
-	} else if err == nil && !sameTenants(m.Tenants, d.Tenants) {
-		err = fault.Invalid("%s holds an unfinished backup of %s, and this one is of %s; choose a new folder", dir, m.Tenants, d.Tenants)
+	} else if err == nil && !sameTenants(m.Tenants, blank.Tenants) {
+		err = fault.Invalid("%s holds an unfinished backup of %s, and this one is of %s; choose a new folder", dir, m.Tenants, blank.Tenants)
 	}
 	if err != nil {
 		release()

@@ -91,6 +91,9 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 	for _, name := range l.Marked {
 		fmt.Fprintln(c.err, printable("Warning: "+name+" is marked for deletion. It is imported, since no other block replaces it."))
 	}
+	for _, what := range l.Unfitted {
+		fmt.Fprintln(c.err, printable("Warning: "+what+"."))
+	}
 	nameLeftOut(c, l.LeftOut)
 	warnOfReplicas(c, l)
 	if l.Midway != "" {

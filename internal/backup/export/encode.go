@@ -13,7 +13,7 @@ import (
 
 // encode puts a page's notes after its samples. It returns about how large the node took the page to be.
 func encode(page gather.Raw, enc *frame.Encoder) (bytes int64) {
-	byKind := [...][]shardapi.Series{frame.Sources: page.Sources, frame.Doubts: page.Doubts}
+	byKind := [frame.Results + 1][]shardapi.Series{frame.Sources: page.Sources, frame.Doubts: page.Doubts}
 	for _, s := range page.Series {
 		switch s.Labels.Get(batch.StreamLabel) {
 		case batch.EndedStream, batch.RenamedStream, batch.RefutedStream:
@@ -22,12 +22,11 @@ func encode(page gather.Raw, enc *frame.Encoder) (bytes int64) {
 			byKind[frame.Samples] = append(byKind[frame.Samples], s)
 		}
 	}
-	for _, all := range byKind {
-		slices.SortFunc(all, func(a, b shardapi.Series) int { return labels.Compare(a.Labels, b.Labels) })
-	}
-	for kind, all := range byKind {
-		for _, s := range all {
-			enc.Add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H, Kind: frame.Kind(kind)})
+	byKind[frame.Samples], byKind[frame.Repairs], byKind[frame.Results] = splitRepairs(byKind[frame.Samples])
+	for _, kind := range []frame.Kind{frame.Samples, frame.Repairs, frame.Results, frame.Sources, frame.Guesses, frame.Doubts} {
+		slices.SortFunc(byKind[kind], func(a, b shardapi.Series) int { return labels.Compare(a.Labels, b.Labels) })
+		for _, s := range byKind[kind] {
+			enc.Add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H, Kind: kind})
 			bytes += sizeOf(s)
 		}
 	}

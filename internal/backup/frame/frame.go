@@ -44,18 +44,22 @@ type Kind uint8
 const (
 	// Samples are what senders wrote.
 	Samples Kind = iota
-	// StandIns are in backups of 0.5.0, as plain stale markers that repeat the Guesses for older programs. A restore skips them.
+	// StandIns repeat something in another form, and a restore skips them. Backups of 0.5.0 have the Guesses so, as plain stale markers.
 	StandIns
-	// Sources say where 0.3.0 imported the samples at their times from. They and all later kinds are notes.
+	// Sources say where 0.3.0 imported the samples at their times from. They and the next two kinds are notes.
 	Sources
 	// Guesses are the streams that say where OTLP series seem to have ended.
 	Guesses
 	// Doubts are the times at which a series seemed to have a second OTLP writer.
 	Doubts
+	// Repairs are the revisions of recorded samples, and the samples that those replace. Results are what queries show of them.
+	// A Decoder gives one of the two as Samples, and the other as StandIns. Releases up to 0.6.0 take the Results.
+	Repairs
+	Results
 )
 
 // IsNote reports whether the kind is left out of every count of samples.
-func (k Kind) IsNote() bool { return k >= Sources }
+func (k Kind) IsNote() bool { return Sources <= k && k <= Doubts }
 
 // Series is samples of one series in time order. H is empty, or parallel to T with nil for floats.
 type Series struct {
@@ -104,7 +108,8 @@ const (
 	itemFloats
 	itemHistograms
 	itemMetadata
-	// itemKind begins a frame of notes other than Sources. Empty labels begin one of StandIns, since 0.4.0 must read that.
+	// itemKind begins a frame of notes other than Sources, or with Samples one of Results. Empty labels begin one of StandIns,
+	// since 0.4.0 must read that, and empty labels twice one of Repairs.
 	itemKind = 120
 )
 
@@ -170,9 +175,16 @@ func (e *Encoder) hold(kind Kind) {
 
 // begin states the kind of a new frame.
 func (e *Encoder) begin() {
-	if e.kind == StandIns {
-		e.items = wire.AppendLabels(append(e.items, itemLabels), labels.EmptyLabels())
-	} else if e.kind > Sources {
+	emptyLabels := wire.AppendLabels([]byte{itemLabels}, labels.EmptyLabels())
+	switch e.kind {
+	case Samples, Sources:
+	case StandIns:
+		e.items = append(e.items, emptyLabels...)
+	case Repairs:
+		e.items = append(append(e.items, emptyLabels...), emptyLabels...)
+	case Results:
+		e.items = append(e.items, itemKind, byte(Samples))
+	case Guesses, Doubts:
 		e.items = append(e.items, itemKind, byte(e.kind))
 	}
 }
@@ -278,6 +290,8 @@ type Sink interface {
 type Decoder struct {
 	// WithNotes hands notes to the sink too.
 	WithNotes bool
+	// WithoutRepairs is for a cluster that cannot store revisions. It gets the Results instead.
+	WithoutRepairs bool
 
 	zstd    *zstd.Decoder
 	columns [4][]byte
@@ -314,16 +328,20 @@ func (d *Decoder) Decode(f Frame, sink Sink) (err error) {
 	if f.holdsNotes() {
 		d.series.Kind = Sources
 	}
-	left := f.values()
+	left, emptyLabels := f.values(), 0
 	for d.items.Len() > 0 && d.err() == nil && err == nil {
 		switch kind := d.items.Byte(); kind {
 		case itemLabels:
 			d.series.Labels = d.items.Labels()
 			if d.series.Labels.IsEmpty() && !f.holdsNotes() {
-				d.series.Kind = StandIns
+				emptyLabels++
+				d.series.Kind = samplesIf(emptyLabels == 2 && !d.WithoutRepairs)
 			}
 		case itemKind:
 			d.series.Kind = wire.Enum(d.items, Doubts)
+			if d.series.Kind == Samples {
+				d.series.Kind = samplesIf(d.WithoutRepairs)
+			}
 		case itemFloats, itemHistograms:
 			d.run(kind, &left)
 			if d.err() == nil {
@@ -345,6 +363,13 @@ func (d *Decoder) Decode(f Frame, sink Sink) (err error) {
 		d.items.Failf("%d samples are missing", left)
 	}
 	return errors.Join(body.Done(), d.items.Done(), d.times.Done(), d.integers.Done(), d.bits.Done())
+}
+
+func samplesIf(isWanted bool) Kind {
+	if isWanted {
+		return Samples
+	}
+	return StandIns
 }
 
 func (d *Decoder) err() error {

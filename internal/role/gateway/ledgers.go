@@ -1,14 +1,18 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
+	"path"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -28,10 +32,12 @@ import (
 )
 
 const (
-	// ledgerPrefix begins the registers in which unfinished imports list what they have stored.
+	// ledgerPrefix begins the registers in which unfinished imports list what they have stored. The tenant follows, and then a hash.
 	ledgerPrefix = "import/"
-	// A ledger of 13 months of two-hour blocks takes 600 KB. Once all take mostLedgersBytes, no further one is kept.
+	// A ledger of 13 months of two-hour blocks takes 600 KB. Once all take mostLedgersBytes, some must give way.
 	mostLedgerBytes, mostLedgersBytes = 4 << 20, 64 << 20
+	// A ledger counts as at least leastLedgerBytes, which bounds their number.
+	leastLedgerBytes = 1 << 10
 	// A mark takes up to 17 bytes a shard.
 	mostMarkBytes = 256 << 10
 	// markPause is between tries at a mark. An import that is ending asks only once.
@@ -76,11 +82,18 @@ func (l importLedgers) serve(w http.ResponseWriter, r *http.Request) (saved back
 		return saved, err
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q", tenants, r.PathValue("key")))
-	key := ledgerPrefix + hex.EncodeToString(hash[:16])
+	owner, err := tenants.One()
+	if err != nil {
+		return saved, err
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), commandTimeout)
 	defer cancel()
 	if err := l.registers.Sync(ctx); err != nil {
 		return saved, err
+	}
+	key := ledgerPrefix + hex.EncodeToString(hash[:16]) // as 0.6.0 began it
+	if len(l.registers.Get(key).Value) == 0 {
+		key = ledgerPrefix + string(owner) + "/" + hex.EncodeToString(hash[:16])
 	}
 	if r.Method != http.MethodPost {
 		own := l.registers.Get(key)
@@ -97,26 +110,55 @@ func (l importLedgers) put(ctx context.Context, key string, saved backup.SavedLe
 		return saved, errNoLedgers
 	}
 	now := l.now()
-	if l.forgetBefore(ctx, now.Add(-ledgerLife)) > mostLedgersBytes && len(saved.Content) > len(l.registers.Get(key).Value) {
+	forgotten, fits := makeRoom(l.registers.List(ledgerPrefix), key, len(saved.Content), now)
+	if !fits && len(saved.Content) > len(l.registers.Get(key).Value) {
 		return saved, fault.Limit("the ledgers of unfinished imports take over %d MiB", mostLedgersBytes>>20)
+	}
+	for _, other := range forgotten {
+		l.forget(ctx, other)
 	}
 	version, err := l.registers.Put(ctx, key, register.Version(saved.Version), saved.Content, now)
 	return backup.SavedLedger{Version: uint64(version)}, err
 }
 
-// forgetBefore removes the ledgers that were last saved before a time, and returns the size of the others.
-func (l importLedgers) forgetBefore(ctx context.Context, before time.Time) (size int) {
-	for _, one := range l.registers.List(ledgerPrefix) {
-		if len(one.Value) == 0 || !one.Version.Time().Before(before) {
-			size += len(one.Value)
-			continue
-		}
-		err := mirror.ErrLost
-		for errors.Is(err, mirror.ErrLost) && l.registers.Sync(ctx) == nil { // A running import keeps saving.
-			_, err = l.registers.Put(ctx, one.Key, l.registers.Get(one.Key).Version, nil, l.now())
+func (l importLedgers) forget(ctx context.Context, key string) {
+	err := mirror.ErrLost
+	for errors.Is(err, mirror.ErrLost) && l.registers.Sync(ctx) == nil { // A running import keeps saving.
+		_, err = l.registers.Put(ctx, key, l.registers.Get(key).Version, nil, l.now())
+	}
+}
+
+// makeRoom returns the keys of the ledgers that must go before one of some size is saved: those past their life, and then the
+// oldest of the tenant that takes the most. If the new one does not fit even so, it returns only the former.
+func makeRoom(all []register.Register, key string, size int, now time.Time) (forgotten []string, fits bool) {
+	weight := func(size int) int { return max(size, leastLedgerBytes) }
+	total := weight(size)
+	taken := map[string]int{path.Dir(key): total}
+	oldestFirst := map[string][]register.Register{}
+	for _, one := range slices.SortedFunc(slices.Values(all), func(a, b register.Register) int { return cmp.Compare(a.Version, b.Version) }) {
+		switch owner := path.Dir(one.Key); {
+		case len(one.Value) == 0 || one.Key == key:
+		case one.Version.Time().Before(now.Add(-ledgerLife)):
+			forgotten = append(forgotten, one.Key)
+		default:
+			oldestFirst[owner] = append(oldestFirst[owner], one)
+			taken[owner] += weight(len(one.Value))
+			total += weight(len(one.Value))
 		}
 	}
-	return size
+	expired := len(forgotten)
+	for total > mostLedgersBytes {
+		largest := slices.MaxFunc(slices.Sorted(maps.Keys(taken)), func(a, b string) int { return cmp.Compare(taken[a], taken[b]) })
+		if len(oldestFirst[largest]) == 0 {
+			return forgotten[:expired], false
+		}
+		oldest := oldestFirst[largest][0]
+		oldestFirst[largest] = oldestFirst[largest][1:]
+		forgotten = append(forgotten, oldest.Key)
+		taken[largest] -= weight(len(oldest.Value))
+		total -= weight(len(oldest.Value))
+	}
+	return forgotten, true
 }
 
 func (l importLedgers) serveMark(w http.ResponseWriter, r *http.Request) (earlier backup.Mark, _ error) {

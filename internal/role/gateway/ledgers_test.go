@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/repair"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -48,4 +52,43 @@ func TestAMarkIsWholeOnlyIfNothingHasBeenDeletedOrLost(t *testing.T) {
 		require.Equal(t, c.isRefused, err != nil, name)
 		require.Equal(t, c.isWhole, now.IsWhole, name)
 	}
+}
+
+func TestTheTenantWithTheMostLedgersGivesWay(t *testing.T) {
+	now, content := time.UnixMilli(1_800_000_000_000), make([]byte, mostLedgerBytes)
+	var all []register.Register
+	save := func(key string, size int) (forgotten []string, fits bool) {
+		now = now.Add(time.Second)
+		forgotten, fits = makeRoom(all, ledgerPrefix+key, size, now)
+		all = slices.DeleteFunc(all, func(one register.Register) bool {
+			return slices.Contains(forgotten, one.Key) || (fits && one.Key == ledgerPrefix+key)
+		})
+		if fits {
+			all = append(all, register.Register{Key: ledgerPrefix + key, Version: register.Version(0).Next(now, 0), Value: content[:size]})
+		}
+		return forgotten, fits
+	}
+	requireSaved := func(key string, size int, forgotten ...string) {
+		t.Helper()
+		gone, fits := save(key, size)
+		require.True(t, fits, key)
+		require.Equal(t, forgotten, gone, key)
+	}
+	const room = mostLedgersBytes / mostLedgerBytes
+	requireSaved("bank/oldest", mostLedgerBytes)
+	for i := range room - 1 {
+		requireSaved(fmt.Sprint("shop/", i), mostLedgerBytes)
+	}
+	requireSaved("shop/0", mostLedgerBytes)
+	requireSaved("shop/more", mostLedgerBytes, "import/shop/1")
+	requireSaved("post/small", 6, "import/shop/2")
+	requireSaved("bank/large", mostLedgerBytes, "import/shop/3")
+
+	now = now.Add(ledgerLife)
+	forgotten, _ := save("team0/only", mostLedgerBytes)
+	require.Len(t, forgotten, room)
+	for i := 1; i < room; i++ {
+		requireSaved(fmt.Sprintf("team%d/only", i), mostLedgerBytes)
+	}
+	requireSaved("post/small", 6, "import/team0/only")
 }
