@@ -4,9 +4,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 	core "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/equality"
 
 	"harborline.example/tidemark/e2e/rig"
 )
@@ -91,4 +93,34 @@ func variables(r release, role string) map[string]string {
 		all[v.Name] = v.Value
 	}
 	return all
+}
+
+func TestALargeNumberReachesItsVariableInDigits(t *testing.T) {
+	values := rig.File(t, "values.yaml", "node: {env: {TIDEMARK_BUCKET_CACHE: 2147483648, GOMEMLIMIT: 1000000, GOGC: 0}}")
+	require.Subset(t, variables(render(t, chart, "--values", values), "node"),
+		map[string]string{"TIDEMARK_BUCKET_CACHE": "2147483648", "GOMEMLIMIT": "1000000", "GOGC": "0"})
+}
+
+// A key is blank once its value, or all its children, are commented out. Helm then removes its default.
+func TestABlankKeyGivesTheDefaultOrIsRefusedByName(t *testing.T) {
+	var defaults map[string]any
+	require.NoError(t, yaml.Unmarshal([]byte(read(t, chart+"/values.yaml")), &defaults))
+	blank := map[string]string{} // the key, by a file of values
+	for key, value := range defaults {
+		blank[key+":"] = key
+		children, _ := value.(map[string]any)
+		for child := range children {
+			blank[key+": {"+child+": }"] = child
+		}
+	}
+	const secret = "--set=existingSecret=mine" // A generated one differs each time.
+	want := render(t, chart, secret)
+	for values, key := range blank {
+		out := helm(t, "template", "tidemark", chart, secret, "--values", rig.File(t, "values.yaml", values))
+		if out.Code != 0 {
+			assert.Contains(t, out.Err, "missing property '"+key+"'", values)
+			continue
+		}
+		assert.True(t, equality.Semantic.DeepEqual(want.sets, decode(t, out.Out).sets), "%s gives other objects", values)
+	}
 }

@@ -86,6 +86,27 @@ func TestTheChartTakesOverTheVolumesOfTheBareManifests(t *testing.T) {
 	k.checkZones()
 }
 
+// The first controller runs on, and is not ready without a second. An ordered StatefulSet would wait for it for ever.
+func TestTwoControllersThatAreLostTogetherAreCreatedAgain(t *testing.T) {
+	installed := render(t, chart)
+	rig.Parallel(t)
+	k := newKubelet(t)
+	k.startAll(installed)
+	k.execUntilItPasses("init")
+	k.awaitWhole()
+
+	k.pods["tidemark-controller-1"].Kill()
+	k.pods["tidemark-controller-2"].Kill()
+	rig.Until(t, "no controller leads", func() bool { return k.at(firstGateway, readToken).Status().Leader == "" })
+	for ordinal := 1; ordinal <= 2; ordinal++ {
+		if installed.sets["controller"].Spec.PodManagementPolicy != "Parallel" {
+			k.awaitReady(k.pods[fmt.Sprint("tidemark-controller-", ordinal-1)])
+		}
+		k.start(installed, "controller", ordinal)
+	}
+	k.awaitWhole()
+}
+
 const seriesCount = 64
 
 // keepWriting sends a sample of each series after another, and retries at the other gateway, as behind the Service.

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -39,8 +40,10 @@ func watch(t *testing.T, o rig.Options) *monitor {
 // forget starts the monitor's history anew.
 func (m *monitor) forget() { m.scrapes = [][]promql.Series{scrape(m.Client, m.targets, 0)} }
 
-// firing takes a scrape, and evaluates an alert as if the first and the last three lay 90 s apart.
-func (m *monitor) firing(alert string) bool {
+func (m *monitor) firing(alert string) bool { return len(m.evaluate(alert)) > 0 }
+
+// evaluate takes a scrape, and evaluates an alert as if the first and the last three lay 90 s apart.
+func (m *monitor) evaluate(alert string) promql.Matrix {
 	m.scrapes = append(m.scrapes, scrape(m.Client, m.targets, 0))
 	if len(m.scrapes) > 4 {
 		m.scrapes = slices.Delete(m.scrapes, 1, 2)
@@ -62,7 +65,7 @@ func (m *monitor) firing(alert string) bool {
 	rule := rules[slices.IndexFunc(rules, func(r rulefmt.Rule) bool { return r.Alert == alert })]
 	answer, err := oracle.Query(history, rule.Expr, leaf.Grid{Start: now, N: 1}, minute)
 	require.NoError(m.T, err)
-	return len(answer.Matrix) > 0
+	return answer.Matrix
 }
 
 // await repeats a cause, which may be nil, until each alert has fired.
@@ -266,4 +269,21 @@ func TestAlertOfATenantAboveItsQuota(t *testing.T) {
 	m.await(nil, "TidemarkTenantAboveQuota")
 	setQuota(m.Client, "shop", "--series", "3")
 	require.False(t, m.firing("TidemarkTenantAboveQuota"))
+}
+
+// A pod that cannot be scheduled has no address, so a monitor of pods loses its target.
+func TestAMemberThatIsNoTargetIsNamedAsDown(t *testing.T) {
+	m := watch(t, rig.Options{Controllers: 3, Gateways: 2, Flags: map[string][]string{"controller": {"--rebuild-after", "5s"}}})
+	lost := map[string]string{m.Controllers[2].ID: "controller", m.Gateways[1].ID: "gateway"}
+	m.targets = slices.DeleteFunc(m.targets, func(g targetGroup) bool { return lost[g.Labels["instance"]] != "" })
+	m.Controllers[2].Kill()
+	m.Gateways[1].Kill()
+	rig.Until(t, "the gateway is taken out", func() bool { return len(m.Status().Missed) == 1 })
+	rig.Until(t, "the alert names both, and no other", func() bool {
+		named := map[string]string{}
+		for _, s := range m.evaluate("TidemarkMemberDown") {
+			named[s.Metric.Get("instance")] = s.Metric.Get("member_role")
+		}
+		return maps.Equal(named, lost)
+	})
 }

@@ -121,6 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	operator := admin{agent, reader, &surveyor{process: p, agent: agent}, reach, now}
 	operator.mount(handler, writer)
+	p.Registry.MustRegister(downMembers{p.Self.ID, agent.Map})
 	mountBucket(handler, bucket.Cluster{Control: agent, Pool: p.Pool})
 	queries{operator, p, listed}.mount(handler)
 	(&cardinalityReader{reader: shards, now: now}).mount(handler)

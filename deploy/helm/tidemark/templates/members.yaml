@@ -4,13 +4,13 @@
 {{- /*
 Names, selectors and data folders must never change: they tie a member to its volume, also one from the manifests of 0.5.0.
 A gateway is a member with a name too. Under a Deployment each replaced pod would stay listed as down.
-Nodes start together, since none is ready until three have joined. An update still replaces one at a time.
+Pods start together, since a controller is ready only beside a second, and a node once three have joined. An update still replaces one at a time.
 The grace periods: a node stays for up to 5 minutes while its peers warm up, and a gateway's read may take two.
 */}}
 {{- $roles := dict
-  "controller" (dict "http" 9490 "cluster" 9491 "grace" 30 "start" "OrderedReady")
-  "node" (dict "http" 9390 "cluster" 9391 "grace" 360 "start" "Parallel")
-  "gateway" (dict "http" 9290 "cluster" 9289 "grace" 150 "start" "Parallel") }}
+  "controller" (dict "http" 9490 "cluster" 9491 "grace" 30)
+  "node" (dict "http" 9390 "cluster" 9391 "grace" 360)
+  "gateway" (dict "http" 9290 "cluster" 9289 "grace" 150) }}
 {{- $name := .Release.Name }}
 {{- range $role, $fixed := $roles }}
 {{- $values := get $.Values $role }}
@@ -24,7 +24,7 @@ metadata:
 spec:
   serviceName: {{ $name }}
   replicas: {{ eq $role "controller" | ternary 3 $values.replicas }}
-  podManagementPolicy: {{ $fixed.start }}
+  podManagementPolicy: Parallel
   updateStrategy:
     type: {{ $values.updateStrategy | default "RollingUpdate" }}
   selector:
@@ -87,7 +87,7 @@ spec:
           env:
             - name: TIDEMARK_ID
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            {{- if and (eq $role "node") $.Values.zones (not (hasKey $values.env "TIDEMARK_ZONE")) }}
+            {{- if and (eq $role "node") $.Values.zones (not (hasKey ($values.env | default dict) "TIDEMARK_ZONE")) }}
             - name: TIDEMARK_ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             {{- end }}
@@ -107,8 +107,9 @@ spec:
             - {name: TIDEMARK_TOKEN_FILE, value: /tokens/tokens}
             {{- end }}
             {{- $env := include (print "tidemark.env." $role) $ | fromYaml }}
-            {{- range $variable, $value := mergeOverwrite $env $values.env }}
-            {{- if toString $value }}
+            {{- range $variable, $value := mergeOverwrite $env ($values.env | default dict) }}
+            {{- if kindIs "float64" $value }}{{ $value = int64 $value }}{{ end }}{{/* Helm prints a large number with an exponent. */}}
+            {{- if and (not (kindIs "invalid" $value)) (toString $value) }}
             - {name: {{ quote $variable }}, value: {{ quote $value }}}
             {{- end }}
             {{- end }}
