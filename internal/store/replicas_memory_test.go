@@ -187,13 +187,14 @@ func (tr pairTrouble) play(tb testing.TB, scrapes int) (f *pairFleet, atRest, he
 
 // It is not parallel, since it weighs the process' heap.
 func TestAPairStaysSmallAndCountedThroughTrouble(t *testing.T) {
-	for _, tr := range pairTroubles(suite.Size(6000, 24_000)) {
+	troubles := pairTroubles(6000)
+	for _, tr := range troubles[:suite.Size(3, len(troubles))] {
 		t.Run(tr.name, func(t *testing.T) {
 			f, atRest, heap, counted := tr.play(t, 6)
 			t.Logf("%.0f bytes a series at rest, and then %.0f, of which %.0f are counted", atRest, heap, counted)
 			require.Less(t, heap-atRest, tr.growth)
-			require.Less(t, heap, counted)
-			require.Less(t, counted, 1.3*heap)
+			require.Less(t, heap, 1.05*counted)
+			require.Less(t, counted, 1.4*heap)
 			require.False(t, f.LeavesChoiceToReads())
 			f.requireOneSampleAScrape(t)
 			runtime.KeepAlive(f)

@@ -261,7 +261,10 @@ func (m *pairModel) checkNews(s store.Series, since cluster.Position, before []p
 		require.LessOrEqual(m.t, oldest, p.t, s.Labels())
 		isListed := slices.ContainsFunc(listed, func(l labels.Labels) bool { return labels.Equal(l, s.Labels()) })
 		require.True(m.t, isListed || others <= p.t, s.Labels())
-		rewritten := slices.ContainsFunc(rewrites, func(w store.Rewrite) bool { return w.Series.Same(s.ID) && w.MinT <= p.t && p.t <= w.MaxT })
+		rewritten := slices.ContainsFunc(rewrites, func(w store.Rewrite) bool {
+			isNamed := w.Series.Same(s.ID) || (w.Any && pulse.Newest != store.Retired)
+			return isNamed && w.MinT <= p.t && p.t <= w.MaxT
+		})
 		appended := p.t > final && (p.t == pulse.Newest || p.t <= pulse.Newest-int64(pulse.Gap))
 		require.True(m.t, rewritten || appended, "%v at %d", s.Labels(), p.t)
 	}
