@@ -43,6 +43,7 @@ func TestRegularExpressionsAreSharedWhileInUse(t *testing.T) {
 }
 
 func TestACostlyExpressionIsCompiledOnceAndOnlyWhenItIsNeeded(t *testing.T) {
+	runtime.GC() // An earlier run's programs must be gone.
 	p := parser.NewParser(parser.Options{})
 	for _, expr := range []string{"7(?i)" + strings.Repeat("[B-\U0001e942]?", 25), "(?:7?.?.?.?.?){600}", "7|" + strings.Repeat("a.b|", 5000) + "c"} {
 		parsed, err := new(Tally).ParseExpr(p, "{a=~`"+expr+"`,b=~'x.'}")

@@ -3,6 +3,7 @@ package compiler
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -51,6 +52,7 @@ func TestATenantWaitsOnlyForItsOwnExpressionsAndUntilItsDeadline(t *testing.T) {
 }
 
 func TestCompilingWaitsForMemory(t *testing.T) {
+	runtime.GC() // An earlier run's programs must be gone.
 	bubble.Test(t, func(t *testing.T) {
 		c := New(sched.New(2), nil)
 		c.pool.Add(mostBytes)

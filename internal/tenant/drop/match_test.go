@@ -51,6 +51,7 @@ func TestALongMatchCanBeGivenUp(t *testing.T) {
 }
 
 func TestATenantsRulesAllHoldAndKeepFewPrograms(t *testing.T) {
+	runtime.GC() // An earlier run's programs must be gone.
 	var all []*Rule
 	for i := range 30 {
 		all = append(all, parsed(t, fmt.Sprintf("m%d{a=~`%d(?:%s){0,900}`}", i, i, strings.Repeat(".", 40))))

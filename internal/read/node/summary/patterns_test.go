@@ -15,7 +15,8 @@ func TestNoTickCompilesACostlyExpression(t *testing.T) {
 	w := newWorld(t, 2, Config{})
 	w.fleet(8, 2*hour)
 	good := sumOf(false, "service")
-	costly := filtered(good, nil, patterns.Defer(labels.MatchNotRegexp, "pod", "tick(?i)"+strings.Repeat("[B-\U0001e942]", 30)))
+	// No earlier run can have compiled it.
+	costly := filtered(good, nil, patterns.Defer(labels.MatchNotRegexp, "pod", time.Now().Format(time.StampNano)+"(?i)"+strings.Repeat("[B-\U0001e942]", 30)))
 	huge := filtered(good, nil, patterns.Defer(labels.MatchNotRegexp, "pod", "(?:"+strings.Repeat(".", 600)+"){1000}"))
 	goodID, costlyID, hugeID := w.add(good, anHour()), w.addUncompiled(costly, anHour()), w.addUncompiled(huge, anHour())
 	w.tick(t.Context())
