@@ -48,6 +48,7 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 	}
 	evaluator := eval.Evaluator{Query: c.query, ExternalLabels: cfg.ExternalLabels, ExternalURL: cmp.Or(cfg.ExternalURL, own)}
 	evaluator.MaxResultBytes = ruler.ResultsShare(memory)
+	evaluator.Drops = c.engine.quotas.DropRules
 	floor := func(id string) int64 { return max(c.floor(), tenantFloor(tenant.ID(id))) }
 	repairs := ruleRepairs{ruleCluster: c, floorOf: floor, maxBytes: evaluator.MaxResultBytes / 4}
 	r := ruler.New(ruler.Config{

@@ -109,7 +109,7 @@ type Evaluation struct {
 	Present map[uint64]Alert
 	// Excused, if set, reports whether an alert may be absent only for lack of samples. That alert stays as it is.
 	Excused func(Alert) bool
-	// Doubted, if set, reports whether a pending alert may have lasted for For only for lack of samples. That alert stays pending.
+	// Doubted, if set, reports whether an alert may be about to fire only for lack of samples. That alert is pending, even with no For.
 	Doubted func(Alert) bool
 }
 
@@ -133,7 +133,7 @@ func (e Evaluation) Apply(before []Alert) (active, resolved []Alert) {
 	for hash, a := range e.Present {
 		if !known[hash] {
 			a.ActiveAt = e.Time
-			active = append(active, e.judge(a))
+			active = append(active, e.judgeUnlessDoubted(a))
 		}
 	}
 	if len(active) > continuing {
@@ -147,11 +147,7 @@ func (e Evaluation) advance(a Alert, hash uint64) (_ Alert, stays bool) {
 		a.Value = now.Value
 		a.Annotations = now.Annotations
 		a.KeepFiringSince = 0
-		judged := e.judge(a)
-		if a.State() == Pending && judged.State() == Firing && e.Doubted != nil && e.Doubted(a) {
-			return a, true
-		}
-		return judged, true
+		return e.judgeUnlessDoubted(a), true
 	}
 	if a.KeepFiringSince == 0 {
 		if e.Excused != nil && e.Excused(a) {
@@ -161,6 +157,14 @@ func (e Evaluation) advance(a Alert, hash uint64) (_ Alert, stays bool) {
 	}
 	keepsFiring := a.State() == Firing && e.Time-a.KeepFiringSince < e.KeepFiringFor
 	return e.judge(a), keepsFiring
+}
+
+func (e Evaluation) judgeUnlessDoubted(a Alert) Alert {
+	judged := e.judge(a)
+	if a.State() == Pending && judged.State() == Firing && e.Doubted != nil && e.Doubted(a) {
+		return a
+	}
+	return judged
 }
 
 // judge fires an alert that has been active for long enough. A firing one is pending again if `for` has been raised.

@@ -149,7 +149,7 @@ func (c *Closing) noteProgress(reached, lacking, now int64) {
 
 // reached returns the oldest of the latest samples of a selector's series, but for a share. It passes over those that end before the floor.
 func (c *Closing) reached(ctx context.Context, e *Evaluator, g *ruleset.Group, s ruleset.Selector, present int64, share float64) (int64, error) {
-	latest := fmt.Sprintf("timestamp(%s) > %.3f", s, float64(c.Floor)/1000)
+	latest := e.latestAfter(g, s, c.Floor)
 	text := fmt.Sprintf("min(%s)", latest)
 	if share > 0 {
 		text = fmt.Sprintf("quantile(%g, %s)", share, latest)

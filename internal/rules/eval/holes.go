@@ -1,8 +1,8 @@
 package eval
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -32,54 +32,79 @@ func floorOf(heldSince int64) int64 { return heldSince - UsualLag - maxScrapeInt
 // that has failed, and the first to try again brings all the rest of the backlog.
 func (e *Evaluator) trimAtHole(ctx context.Context, task Task, s Senders) (schedule.Span, error) {
 	g := task.Rule.Group
-	last := task.Span.Last() - g.Offset
-	silence, ok := s.backingOff()
-	// After so long an outage, the pause of all rules has outlasted any back-off.
-	isLong := silence.Until-silence.Since > lookback
-	if !ok || isLong || last <= silence.Since-UsualLag {
-		return task.Span, nil
+	holes, err := e.findHoles(ctx, task, s)
+	if err != nil {
+		return schedule.Span{}, err
 	}
-	floor := floorOf(silence.Since)
-	whole, until := last, last+maxScrapeInterval
-	for _, selector := range s.Index.Unrecorded(task.Rule) {
-		text := fmt.Sprintf("min by (job) (timestamp(%s) > %.3f)", selector, float64(floor)/1000)
-		q := Query{Group: g.Key, Text: text, Start: floor, End: min(until, s.Now), Step: holeStep}
-		if s.look != nil && selectsUp(selector) { // The same for rules that have come to different times.
-			q.End = s.Now
-		}
-		value, err := s.look.sharing(e, selector).Query(ctx, q)
-		if Transient(err) {
-			return schedule.Span{}, probeError(err)
-		}
-		jobs, _ := value.(promql.Matrix)
-		for _, job := range jobs {
-			whole = min(whole, firstHole(job.Floats, silence.Since-UsualLag, until))
-		}
+	span := task.Span
+	for _, h := range holes {
+		span = g.Grid.Span(task.Span.At(-1), h.after+g.Offset, span.N)
 	}
-	span := g.Grid.Span(task.Span.At(-1), whole+g.Offset, task.Span.N)
 	if span.N == 0 {
 		return span, fault.Refused("waiting for the last samples that %w", ErrHeld)
 	}
 	return span, nil
 }
 
+// hole is the first gap in the series of a job that is much longer than usual.
+type hole struct {
+	after int64 // the time of the sample before it
+	usual int64 // the length of the job's gaps
+}
+
+// findHoles returns those that begin before a task's last time, while senders may yet fill them.
+func (e *Evaluator) findHoles(ctx context.Context, task Task, s Senders) (holes []hole, _ error) {
+	g := task.Rule.Group
+	last := task.Span.Last() - g.Offset
+	silence, ok := s.backingOff()
+	// After so long an outage, the pause of all rules has outlasted any back-off.
+	isLong := silence.Until-silence.Since > lookback
+	if !ok || isLong || last <= silence.Since-UsualLag {
+		return nil, nil
+	}
+	floor, until := floorOf(silence.Since), last+maxScrapeInterval
+	for _, selector := range s.Index.Unrecorded(task.Rule) {
+		text := fmt.Sprintf("min by (job) (%s)", e.latestAfter(g, selector, floor))
+		q := Query{Group: g.Key, Text: text, Start: floor, End: min(until, s.Now), Step: holeStep}
+		if s.look != nil && selectsUp(selector) { // The same for rules that have come to different times.
+			q.End = s.Now
+		}
+		value, err := s.look.sharing(e, selector).Query(ctx, q)
+		if Transient(err) {
+			return nil, probeError(err)
+		}
+		jobs, _ := value.(promql.Matrix)
+		for _, job := range jobs {
+			if h, ok := firstHole(job.Floats, silence.Since-UsualLag, until); ok && h.after < last {
+				holes = append(holes, h)
+			}
+		}
+	}
+	return holes, nil
+}
+
 // findHoled finds the series that have such a hole in what a rule has read during its `for`, up to a time.
 // If that cannot be told, all have one, until senders have had their time to try again.
 func (p *gapProbe) findHoled(ctx context.Context, at int64) *lackingSeries {
 	r := p.rule
-	span, err := p.trimAtHole(ctx, Task{Rule: r, Span: r.Group.Grid.Span(at-1, at, 1)}, p.Senders)
-	if span.N > 0 || !errors.Is(err, ErrHeld) {
+	holes, err := p.findHoles(ctx, Task{Rule: r, Span: r.Group.Grid.Span(at-1, at, 1)}, p.Senders)
+	if err != nil {
+		return &lackingSeries{untraced: true}
+	}
+	if len(holes) == 0 {
 		return &lackingSeries{rule: r, hashes: map[string]map[uint64]bool{}}
 	}
+	usualOfJobs := slices.MinFunc(holes, func(a, b hole) int { return cmp.Compare(a.usual, b.usual) }).usual
 	silence, _ := p.backingOff()
 	queried := at - r.Group.Offset
 	sinceUsual := queried - (silence.Since - UsualLag)
 	found, err := p.findSeries(ctx, func(s ruleset.Selector) []timedQuery {
 		oldest := func(window, offset int64) string {
-			return fmt.Sprintf("max_over_time((time() - timestamp(%s))[%dms:%dms] offset %dms)", s, window, holeStep, offset)
+			return fmt.Sprintf("max_over_time((time() - timestamp(%s))[%dms:%dms] offset %dms)", s, max(window, holeStep), holeStep, offset)
 		}
-		text := fmt.Sprintf("%s > %s * %g + %g", oldest(min(sinceUsual, r.For+s.Range), 0), oldest(maxScrapeInterval, sinceUsual), holeFactor, holeStep/1000.)
-		return []timedQuery{{text, queried}}
+		gap := oldest(min(sinceUsual, r.For+s.Range), 0)
+		usual := fmt.Sprintf("(%s or %s * 0 + %.3f)", oldest(maxScrapeInterval, sinceUsual), gap, float64(usualOfJobs)/1000) // A young series has its job's.
+		return []timedQuery{{fmt.Sprintf("%s > %s * %g + %g", gap, usual, holeFactor, holeStep/1000.), queried}}
 	})
 	if err != nil {
 		return &lackingSeries{untraced: true}
@@ -87,23 +112,39 @@ func (p *gapProbe) findHoled(ctx context.Context, at int64) *lackingSeries {
 	return found
 }
 
-// firstHole returns the time of the sample after which some series of a job first goes without one for much longer than any did
-// up to usualUntil. It is math.MaxInt64 if none does by until. Each point has the oldest of those series' latest times, in seconds.
-func firstHole(oldest []promql.FPoint, usualUntil, until int64) int64 {
-	usual := int64(-1)
+// firstHole finds where some series of a job first goes without a sample for much longer than usual, from usualUntil to until.
+// Each point has the oldest of those series' latest times, in seconds.
+func firstHole(oldest []promql.FPoint, usualUntil, until int64) (_ hole, ok bool) {
+	usual, isKnown := usualGap(oldest, usualUntil)
 	for _, p := range oldest {
-		sampledAt := int64(math.Round(p.F * 1000))
-		switch age := p.T - sampledAt; {
-		case p.T > until:
-			return math.MaxInt64
-		case p.T <= usualUntil:
-			usual = max(usual, age)
-		case usual >= 0 && float64(age) > float64(usual)*holeFactor+holeStep:
-			return sampledAt
+		isLong := float64(ageAt(p)) > float64(usual)*holeFactor+holeStep
+		if isKnown && isLong && usualUntil < p.T && p.T <= until {
+			return hole{after: p.T - ageAt(p), usual: usual}, true
 		}
 	}
-	return math.MaxInt64
+	return hole{}, false
 }
+
+// usualGap returns a job's longest gap up to some time. For a job that had no series by then, it returns the shortest since.
+func usualGap(oldest []promql.FPoint, usualUntil int64) (usual int64, ok bool) {
+	if len(oldest) > 0 && oldest[0].T <= usualUntil {
+		for _, p := range oldest {
+			if p.T <= usualUntil {
+				usual = max(usual, ageAt(p))
+			}
+		}
+		return usual, true
+	}
+	usual = math.MaxInt64
+	for i := 1; i < len(oldest); i++ {
+		if oldest[i].F > oldest[i-1].F {
+			usual = min(usual, ageAt(oldest[i-1]))
+		}
+	}
+	return usual, usual != math.MaxInt64
+}
+
+func ageAt(p promql.FPoint) int64 { return p.T - int64(math.Round(p.F*1000)) }
 
 // CountStopped returns how many series of some selectors have no stale marker, and no sample since about the start of a silence.
 func (e *Evaluator) CountStopped(ctx context.Context, looks *Looks, g *ruleset.Group, selectors []ruleset.Selector, since, now int64) (int, error) {

@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
-// lookBackTimeout is how long the second look at pending alerts may hold up their group. Then they fire without it.
+// lookBackTimeout is how long the second look at pending alerts may hold up their group. Then it has failed.
 const lookBackTimeout = 10 * time.Second
 
 // Unconfirmed is the times that a rule has evaluated without some samples. The caller evaluates them again when those have come,
@@ -28,7 +28,7 @@ type Unconfirmed struct {
 // Doubts is what missing samples mean for the alerts of one task. They may keep an alert, but they fire none: before a pending
 // alert fires, its condition must show at each unconfirmed time of its `for`, and its series must have reached the present.
 type Doubts struct {
-	// KeptPending says that an absent alert has stayed pending. The caller must evaluate the task's times again once they are Final.
+	// KeptPending says that an alert has stayed pending though it was absent, or could not be checked. The caller must evaluate the task's times again once they are Final.
 	KeptPending bool
 
 	probe       gapProbe
@@ -36,7 +36,8 @@ type Doubts struct {
 	before      []alert.Alert
 	unconfirmed Unconfirmed
 	absentAt    lulls
-	hasLooked   bool // absentAt has the times before the task too
+	hasLooked   bool  // absentAt has the times before the task too
+	lookErr     error // unless this is set
 	holedAt     int64
 	holed       *lackingSeries // at that time
 }
@@ -79,13 +80,17 @@ func (d *Doubts) holdsBack(ctx context.Context, a alert.Alert, at int64) bool {
 	}
 	if !d.hasLooked {
 		d.hasLooked = true
-		d.lookBack(ctx)
+		d.lookErr = d.lookBack(ctx)
+	}
+	if d.lookErr != nil && at-a.ActiveAt-d.task.Rule.For < AlertsWait && !alert.Fires(d.unconfirmed.Replayed, a.Labels) {
+		d.KeptPending = true
+		return true
 	}
 	return d.absentAt[a.Labels.Hash()]+d.task.Span.Step > at-d.task.Rule.For
 }
 
 // lookBack evaluates the unconfirmed times before the task with the samples that have come since, as far back as `for` reaches.
-func (d *Doubts) lookBack(ctx context.Context) {
+func (d *Doubts) lookBack(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lookBackTimeout)
 	defer cancel()
 	g, pending := d.task.Rule.Group, alert.OnlyPending(d.before)
@@ -98,11 +103,12 @@ func (d *Doubts) lookBack(ctx context.Context) {
 	}
 	for after = max(after, earliest, d.unconfirmed.EditedAt); after < d.task.Span.At(-1); {
 		span := g.Grid.Span(after, d.task.Span.At(-1), schedule.BatchFor(len(d.before), schedule.MaxBatch))
-		if d.absentAt.find(ctx, d.probe.Evaluator, Task{Rule: d.task.Rule.InHindsight(), Span: span}, pending, nil) != nil {
-			return
+		if err := d.absentAt.find(ctx, d.probe.Evaluator, Task{Rule: d.task.Rule.InHindsight(), Span: span}, pending, nil); err != nil {
+			return err
 		}
 		after = span.Last()
 	}
+	return nil
 }
 
 // awaitsSamples reports whether an alert may rest on the last samples before a gap that its sender may yet fill.
@@ -112,10 +118,10 @@ func (d *Doubts) awaitsSamples(ctx context.Context, a alert.Alert, at int64) boo
 	}
 	queried := at - d.task.Rule.Group.Offset
 	lacks := slices.ContainsFunc(d.probe.shadows(queried), func(outage shadow) bool {
-		return queried-outage.Start <= AlertsWait && d.probe.lacks(ctx, a, outage, queried)
+		return queried <= outage.holdsUntil && d.probe.lacks(ctx, a, outage, queried)
 	})
-	if lacks || d.task.Rule.For == 0 {
-		return lacks
+	if lacks {
+		return true
 	}
 	if d.holed == nil || d.holedAt != at {
 		d.holedAt, d.holed = at, d.probe.findHoled(ctx, at)

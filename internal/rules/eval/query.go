@@ -20,6 +20,8 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/drop"
 )
 
 // Query is one PromQL query. Times are Unix milliseconds.
@@ -48,6 +50,8 @@ type Evaluator struct {
 	ExternalURL    *url.URL
 	// MaxResultBytes, if set, is the most memory that the series of one evaluation of a recording rule may take.
 	MaxResultBytes int64
+	// Drops, if set, returns a tenant's drop rules, or nil. Rules wait for no series that those match.
+	Drops func(tenant.ID) *drop.Rules
 	// WallClock, if set, lets a rule that is on time do without its ruleset.View.
 	WallClock func() time.Time
 }

@@ -163,7 +163,11 @@ func (e *Evaluator) CheckAlert(ctx context.Context, task Task, s Senders) (_ sch
 // checkMost fails while most series of some selector are silent. It only counts, which shards do without sending any series.
 func (p senderProbe) checkMost(ctx context.Context) error {
 	waiting := p.check(ctx, func(s ruleset.Selector) string {
-		text := fmt.Sprintf("count(%s) > 2 * (count(%s) or vector(0))", p.liveBefore(s), p.keepingUp(s))
+		awaited := fmt.Sprintf("count(%s)", p.liveBefore(s))
+		if dropped, ok := p.dropped(p.group, s, p.present-p.before); ok {
+			awaited += fmt.Sprintf(" - (count%s or vector(0))", dropped)
+		}
+		text := fmt.Sprintf("%s > 2 * (count(%s) or vector(0))", awaited, p.keepingUp(s))
 		if p.outage.Overdue(p.Now) {
 			text += fmt.Sprintf(" and count(%s)", p.backlogBegun(s))
 		}
@@ -216,7 +220,7 @@ func (p senderProbe) silent(s ruleset.Selector) string {
 	if p.outage.Overdue(p.Now) {
 		text += " and " + ruleset.ByName(p.backlogBegun(s))
 	}
-	return text + " unless " + endedWithin(s, p.present-p.before)
+	return p.unlessEnded(text, p.group, s, p.present-p.before)
 }
 
 // endedWithin returns a query for the series that a stale marker has ended in the last so many milliseconds, given by ruleset.ByName.

@@ -3,10 +3,12 @@ package eval
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -69,12 +71,14 @@ type shadow struct {
 	retried bool
 	// mayBeGivenUp says that a silent gateway may still be down.
 	mayBeGivenUp bool
+	// holdsUntil is the last time at which it keeps an alert from firing.
+	holdsUntil int64
 }
 
 // shadows returns the outages that may have left a time short of samples. Silences are not joined, since each has its own senders.
 func (s Senders) shadows(t int64) (found []shadow) {
-	if outage, ok := s.Uptime.Shadow(t, s.Now); ok {
-		found = append(found, shadow{Outage: outage})
+	if outage, ok := s.outageOver(t); ok {
+		found = append(found, outage)
 	}
 	var counted []schedule.Silence
 	for _, silence := range s.Silences {
@@ -82,10 +86,22 @@ func (s Senders) shadows(t int64) (found []shadow) {
 		if outage.Start < t && t <= outage.ShadowEnd() && !slices.ContainsFunc(counted, silence.Resembles) {
 			counted = append(counted, silence)
 			givenUp := silence.MayBeGivenUp()
-			found = append(found, shadow{Outage: outage, retried: t > silence.Until && !givenUp, mayBeGivenUp: givenUp})
+			found = append(found, shadow{Outage: outage, retried: t > silence.Until && !givenUp, mayBeGivenUp: givenUp, holdsUntil: outage.Start + AlertsWait})
 		}
 	}
 	return found
+}
+
+// outageOver returns the outage that may have left a time short of samples. Its shadow lasts while its backlog gains ground.
+func (s Senders) outageOver(t int64) (_ shadow, ok bool) {
+	outage, ok := s.Uptime.Shadow(t, s.Now)
+	if n := len(s.Uptime.Outages); !ok && n > 0 && s.Now < s.Backlog.AwaitedUntil {
+		outage, ok = s.Uptime.Shadow(min(t, s.Uptime.Outages[n-1].End), s.Now)
+	}
+	if outage.End == 0 {
+		return shadow{Outage: outage, holdsUntil: outage.Start + AlertsWait}, ok
+	}
+	return shadow{Outage: outage, holdsUntil: math.MaxInt64}, ok
 }
 
 // signOfLife returns the stretch in which a series that lacks samples at an edge must have one, or else it has ended.
@@ -110,20 +126,58 @@ type lackingSeries struct {
 
 // findLacking finds the series that were live before an outage, have not ended, and lack samples at an end of a window that the rule reads at a time.
 func (p *gapProbe) findLacking(ctx context.Context, outage shadow, at int64) (*lackingSeries, error) {
-	return p.findSeries(ctx, func(s ruleset.Selector) (queries []timedQuery) {
+	queries := func(s ruleset.Selector) (queries []timedQuery) {
 		edges := []int64{at}
 		if s.Range > 0 && at-s.Range > outage.Start {
 			edges = append(edges, at-s.Range)
 		}
 		for _, edge := range edges {
-			text := lackingAt(s, edge-outage.Start)
+			text := p.lackingAt(s, edge-outage.Start)
 			if after, until, isNeeded := p.signOfLife(outage, edge, at); isNeeded {
 				text += " and " + ruleset.ByName(fmt.Sprintf("last_over_time(%s[%dms] @ %.3f)", s, until-after, float64(until)/1000))
 			}
 			queries = append(queries, timedQuery{text, edge})
 		}
 		return queries
-	})
+	}
+	found, err := p.findSeries(ctx, queries)
+	if err != nil || found.untraced {
+		return found, err
+	}
+	found.untraced, err = p.anySent(ctx, outage.Start, queries)
+	return found, err
+}
+
+// upstream returns a copy of the rule with the selectors of all that it rests on. ok is false if they are too many to check.
+func (p *gapProbe) upstream() (_ *ruleset.Rule, ok bool) {
+	all := *p.rule
+	all.Selectors, ok = p.Index.Upstream(p.rule, maxProbed)
+	return &all, ok
+}
+
+// anySent reports whether some queries find a series of a recorded metric that a sender was writing at some time.
+// A rule's own series lack no sample, since their readers wait for it.
+func (p *gapProbe) anySent(ctx context.Context, sentAt int64, queries func(ruleset.Selector) []timedQuery) (bool, error) {
+	all, _ := p.upstream()
+	for _, s := range recordedSelectors(all, p.Index.Unrecorded(all)) {
+		sent, err := p.sentSamples(ctx, all.Group, p.Index, s, sentAt)
+		if err != nil {
+			return false, err
+		}
+		if len(sent) == 0 {
+			continue
+		}
+		for _, q := range queries(s) {
+			found, err := p.Vector(ctx, Instant(all.Group, ruleset.WithoutByName(q.text), q.at))
+			if err != nil {
+				return false, err
+			}
+			if slices.ContainsFunc(found, func(series promql.Sample) bool { return sent[series.Metric.Hash()] != 0 }) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 type timedQuery struct {
@@ -131,17 +185,17 @@ type timedQuery struct {
 	at   int64
 }
 
-// findSeries collects the results of some queries for each selector that the rule rests on.
+// findSeries collects the results of some queries for each selector that the rule rests on, and that no rule writes.
 func (p *gapProbe) findSeries(ctx context.Context, queries func(ruleset.Selector) []timedQuery) (*lackingSeries, error) {
 	r := p.rule
 	found := &lackingSeries{rule: r, hashes: map[string]map[uint64]bool{}}
-	selectors, ok := p.Index.Upstream(r, maxProbed)
+	all, ok := p.upstream()
 	if !ok {
 		found.untraced = true
 		return found, nil
 	}
-	traceable := len(selectors) == len(r.Selectors) && keepsLabels(r)
-	for _, s := range selectors {
+	traceable := len(all.Selectors) == len(r.Selectors) && keepsLabels(r)
+	for _, s := range p.Index.Unrecorded(all) {
 		for _, q := range queries(s) {
 			if !traceable {
 				q.text = fmt.Sprintf("count(%s)", q.text)
@@ -163,13 +217,13 @@ func (p *gapProbe) findSeries(ctx context.Context, queries func(ruleset.Selector
 }
 
 // lackingAt returns a query for the series that have no recent sample, so many milliseconds after an outage began.
-func lackingAt(s ruleset.Selector, elapsed int64) string {
+func (p *gapProbe) lackingAt(s ruleset.Selector, elapsed int64) string {
 	recent := min((elapsed+1)/2, maxScrapeInterval)
 	if s.Range > 0 {
 		recent = min(recent, (s.Range+1)/2)
 	}
 	liveBefore := ruleset.ByName(fmt.Sprintf("%s offset %dms", s, elapsed))
-	text := liveBefore + " unless " + ruleset.ByName(sampledWithin(s, recent)) + " unless " + endedWithin(s, elapsed)
+	text := p.unlessEnded(liveBefore+" unless "+ruleset.ByName(sampledWithin(s, recent)), p.rule.Group, s, elapsed)
 	namesOneMetric := func(m *labels.Matcher) bool { return m.Name == "__name__" && m.Type == labels.MatchEqual }
 	if slices.ContainsFunc(s.Matchers, namesOneMetric) {
 		text += " unless ignoring (__metric__) " + notDueYet(s, elapsed)

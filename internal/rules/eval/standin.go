@@ -27,7 +27,7 @@ func (l *look) sharing(e *Evaluator, s ruleset.Selector) *Evaluator {
 	if l == nil || !selectsUp(s) {
 		return e
 	}
-	return &Evaluator{Query: func(ctx context.Context, q Query) (parser.Value, error) { return l.ask(ctx, e, q) }}
+	return &Evaluator{Drops: e.Drops, Query: func(ctx context.Context, q Query) (parser.Value, error) { return l.ask(ctx, e, q) }}
 }
 
 // standIns returns a selector of `up` for each of some selectors, with its matchers of the target, if that had series at a time.

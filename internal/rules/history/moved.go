@@ -71,9 +71,7 @@ func (m Move) checkRange(index ruleset.Index, reader *ruleset.Rule, w ruleset.Wi
 	if err != nil || len(stored) == 0 {
 		return err
 	}
-	selector := &ruleset.Rule{Group: &ruleset.Group{}, Query: ruleset.Selector{Matchers: w.Matchers}.String()}
-	unstored, _ := index.Inline(selector, m.Now, func(*ruleset.Rule) (int64, bool) { return m.Now - 1, true })
-	results, err := m.Series(unstored.Query)
+	results, err := m.Series(index.FutureSeries(w.Matchers))
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
-	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
@@ -50,6 +49,7 @@ func (r *round) keepBookmarks(ctx context.Context, t *task) {
 			again := *b.From
 			again.Held = schedule.Outage{Start: b.Silence.Since, End: r.now}
 			state.Replay = &again
+			t.memory.unrepaired = nil
 		}
 		if b.Stopped > 0 {
 			state.Bookmarks = append(state.Bookmarks, b)
@@ -87,7 +87,7 @@ func (r *round) addBookmarks(ctx context.Context, t *task) {
 // look reports whether some of a bookmark's series have got their samples. Looks get rarer as it ages.
 func (r *round) look(ctx context.Context, t *task, b *Bookmark) bool {
 	b.LookAt = r.now + max(eval.UsualLag, (r.now-b.Silence.Since)/20)
-	selectors := r.index().Unrecorded(r.withoutUnrepaired(t.Rule, b.Silence.Since))
+	selectors := r.index().Unrecorded(r.withUpstream(t.Rule))
 	stopped, err := r.cfg.CountStopped(ctx, &r.looks, r.group, selectors, b.Silence.Since, r.now)
 	if err != nil {
 		return false
@@ -95,17 +95,4 @@ func (r *round) look(ctx context.Context, t *task, b *Bookmark) bool {
 	hasFallen := stopped < b.Stopped
 	b.Stopped = stopped
 	return hasFallen
-}
-
-// withoutUnrepaired returns a rule that evaluates the recording rules which it reads, from the start of a silence on, if those get
-// no repair. They have given its series up too, so the right results will never be stored.
-func (r *round) withoutUnrepaired(rule *ruleset.Rule, since int64) *ruleset.Rule {
-	if r.rules.level >= level.Grown {
-		return rule
-	}
-	inlined, ok := r.index().Inline(rule, r.now, func(*ruleset.Rule) (int64, bool) { return since - eval.UsualLag, true })
-	if !ok {
-		return rule
-	}
-	return inlined
 }

@@ -60,7 +60,7 @@ func (r *round) takeUnwritten(ctx context.Context, t *task) {
 	rule, after, editedAt := r.editions.ruleAfter(t.Rule, d.Done)
 	grid := rule.Group.Grid
 	if span := grid.Span(after, min(d.Until, editedAt, t.inputsUntil), schedule.BatchFor(len(d.Alerts), schedule.MaxBatch)); span.N > 0 {
-		form := r.withView(rule.InHindsight())
+		form := r.viewingIndex().WithView(rule.InHindsight())
 		span = withinBatch(form, span)
 		again := eval.Task{Rule: form, Span: span, Lingering: d.Lingering, Reserve: t.first.Reserve, MaxSamples: t.earlierSamples}
 		res, err := r.cfg.Alert(ctx, again, d.Alerts, nil)

@@ -79,7 +79,7 @@ func TestAnOutageThatBeginsWithinAnEvaluationProlongsNoAlert(t *testing.T) {
 		time.Sleep(115 * time.Second)
 		g.inflict(faults{nodesDown: true}, 18*time.Second)
 		g.heal(15 * time.Second)
-		g.inflict(faults{downFrom: " unless "}, 10*time.Second)
+		g.inflict(faults{downFrom: "count by (__name__)"}, 10*time.Second)
 		f, _ := g.awake()
 		require.True(t, f.nodesDown)
 		g.heal(time.Minute)

@@ -127,13 +127,15 @@ func (f *fitting) enter(g *ruleset.Group, isNew bool) map[uint64]RuleState {
 		if _, isBehind := f.next.Behind[rule.Identity]; isBehind {
 			continue
 		}
-		state := RuleState{Done: g.Since}
+		var state RuleState
 		_, hasNamesake := arrived[rule.Identity]
 		if moving, ok := f.moving[rule.ID]; ok {
 			state = moving.from.refit(rule, moving.RuleState, f.now)
 			delete(f.moving, rule.ID)
 		} else if !isNew && !hasNamesake && !f.restarted[rule.Identity] {
 			continue
+		} else {
+			state.Done = beginningOf(rule, f.index())
 		}
 		state.Text = textOf(rule)
 		if !rule.Alerting {
@@ -148,6 +150,25 @@ func (f *fitting) enter(g *ruleset.Group, isNew bool) map[uint64]RuleState {
 	f.removeMoving()
 	f.gatherRepairStates(g, arrived)
 	return arrived
+}
+
+// beginningOf returns the time after which a new rule has its evaluations. The alerts of a new group begin as much earlier as they
+// wait for the groups that they read, so the first result comes as soon as in Prometheus. None begins before those groups did.
+func beginningOf(rule *ruleset.Rule, index ruleset.Index) int64 {
+	g := rule.Group
+	if !rule.Alerting || g.Since != g.Added {
+		return g.Since
+	}
+	upstream, ok := index.UpstreamRules(rule, maxUpstream)
+	var wait, earliest int64
+	for _, source := range upstream[1:] {
+		wait = max(wait, source.Group.Delay-g.Offset)
+		earliest = max(earliest, source.Group.Since-source.Group.Delay)
+	}
+	if !ok {
+		return g.Since
+	}
+	return min(max(g.Since-wait, earliest), g.Since)
 }
 
 // fate is what an edit does with a rule.

@@ -191,11 +191,12 @@ func pagesOfPrometheus(t *testing.T, groups []*ruleset.Group, scrapes [][]promql
 		rule      *twinRule
 	}
 	var due []evaluation
+	index := ruleset.NewIndex(groups)
 	for _, g := range groups {
 		delay := g.Offset - writtenOffsetOf(g.Spec).Milliseconds()
 		for _, r := range g.Rules {
 			rule := newTwinRule(t, r)
-			for at := g.Grid.After(g.Since); at <= until; at += g.Grid.Interval {
+			for at := g.Grid.After(beginningOf(r, index)); at <= until; at += g.Grid.Interval {
 				due = append(due, evaluation{at - delay, delay, rule})
 			}
 		}
@@ -302,8 +303,14 @@ func runGenerated(t *testing.T, r *rand.Rand, hasFaults bool) generatedRun {
 		}
 		wait(0, 20*time.Second)
 		if hasFaults {
-			cure := w.strike(r, oneOf(r, ids...))
+			id, began := oneOf(r, ids...), time.Now()
+			cure := w.strike(r, id)
 			wait(2*time.Second, 45*time.Second)
+			w.locked(func() {
+				g := w.gateways[id]
+				t.Logf("%s to %s: %s is killed %t, paused %t, cut off %t; down are the nodes %t, registers %t, disks %t", began.UTC().Format(time.TimeOnly),
+					time.Now().UTC().Format(time.TimeOnly), id, g.alive.Err() != nil, g.resume != nil, g.cut, w.nodesDown, w.registersDown, w.disksFull)
+			})
 			cure()
 		}
 	}
@@ -402,4 +409,9 @@ func TestGeneratedRulesPageAtPrometheusOwnTimes(t *testing.T) {
 		const forEachGroup = 1500 * time.Millisecond // until its readers hear of its result
 		require.Less(t, run.latest, ruleset.DefaultOffset*time.Millisecond+4*forEachGroup)
 	})
+}
+
+func TestGeneratedRulesPageThroughFaultsAsAnUndisturbedPrometheusWould(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, []uint64{1, 2, 3, 4, 5, 6}, func(t *testing.T, r *rand.Rand) { runGenerated(t, r, true).requireNoWrongPage(t) })
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
@@ -79,11 +78,10 @@ type sharedList struct {
 	reader
 }
 
-// readinessOf lets an alerting rule go ahead of held-up rules only if it can evaluate all of their expressions.
 func (r *round) readinessOf(rule *ruleset.Rule, inputs []ruleset.Input, due int64) readiness {
 	who := reader{group: rule.Group, mayGoAhead: rule.Alerting, loops: hasForeign(inputs) && r.index().Loops(rule)}
 	limits := r.limitsOfInputs(rule, who, inputs)
-	if limits.allowed > limits.stored && !r.canGoAhead(rule, min(limits.allowed, r.now)) {
+	if limits.allowed > limits.stored && !r.canGoAhead(rule) {
 		who.mayGoAhead = false
 		limits = r.limitsOfInputs(rule, who, inputs)
 	}
@@ -142,7 +140,7 @@ func (r *round) limitsOfState(who reader, source *ruleset.Rule, state RuleState,
 	}
 	limits := noInputLimits()
 	limits.stored = allows(done)
-	if who.mayGoAhead && r.isGivenUp(source, state, done) {
+	if who.mayGoAhead && r.isGivenUp(who, source, state, done) {
 		// Senders' samples get as long to come as the source would have given them.
 		limits.allowed = max(limits.stored, r.now+who.group.Offset-source.Group.Delay)
 		limits.foreign = limits.allowed
@@ -174,10 +172,14 @@ func (r *round) slackOf(who reader, source *ruleset.Rule, kind ruleset.InputKind
 		return 0
 	case who.loops && r.index().Loops(source):
 		return loopSlack
-	case who.group != r.rules.groups[r.key], source.Group != r.rules.groups[source.Group.Key]:
+	case r.involvesReplaced(who, source):
 		return 1
 	}
 	return 0
+}
+
+func (r *round) involvesReplaced(who reader, source *ruleset.Rule) bool {
+	return who.group != r.rules.groups[r.key] || source.Group != r.rules.groups[source.Group.Key]
 }
 
 // barredAt returns the time past which a rule of the own group cannot go for now, as this round or the last has found it.
@@ -187,46 +189,6 @@ func (r *round) barredAt(rule *ruleset.Rule) (int64, bool) {
 	}
 	at, ok := r.lastBarred[rule.ID]
 	return at, ok
-}
-
-// isGivenUp reports whether alerts have waited long enough for a recording rule that an outage holds up: eval.AlertsWait while the
-// outage lasts, and as long again after it. They do not wait at all if the outage has taken the shard of the registers.
-func (r *round) isGivenUp(source *ruleset.Rule, state RuleState, done int64) bool {
-	if !r.isHeldUp(source, state) {
-		return false
-	}
-	since := source.Group.Grid.After(done)
-	if n := len(r.uptime.Outages); n > 0 && !r.uptime.Down(r.now) {
-		since = max(since, r.uptime.Outages[n-1].End)
-	}
-	return r.stateIsOut || r.now-since > eval.AlertsWait
-}
-
-// isHeldUp reports whether an outage stops a recording rule: by holding up its senders, or by refusing its queries or its writes.
-func (r *round) isHeldUp(rule *ruleset.Rule, state RuleState) bool {
-	isStopped := state.Stalled || r.stateIsOut
-	return state.Held || (!rule.Alerting && isStopped && r.uptime.Down(r.now))
-}
-
-// canGoAhead reports whether an alerting rule can do without the results that are not stored up to some time. It cannot while
-// a backlog of their samples gains ground, since it would only find those samples missing too.
-func (r *round) canGoAhead(rule *ruleset.Rule, until int64) bool {
-	upstream, _ := r.index().UpstreamRules(rule, maxUpstream)
-	isAwaited := func(source *ruleset.Rule) bool { return !source.Alerting && r.now < r.stateOf(source).AwaitedUntil }
-	if !r.uptime.Down(r.now) && slices.ContainsFunc(upstream, isAwaited) {
-		return false
-	}
-	_, ok := r.ahead(rule, until)
-	return ok
-}
-
-// ahead returns an alerting rule that evaluates the expressions of the recording rules which have not come to some time.
-func (r *round) ahead(rule *ruleset.Rule, last int64) (_ *ruleset.Rule, ok bool) {
-	return r.index().Inline(rule, last-rule.Group.Offset, func(source *ruleset.Rule) (sampledAt int64, behind bool) {
-		state := r.stateOf(source)
-		isLate := ruleset.Foreign.Allows(rule.Group, source.Group, state.Done) < last
-		return state.Done - source.Group.Offset, isLate || r.isHeldUp(source, state)
-	})
 }
 
 // unsureAfter returns the latest time that a rule may evaluate. While writes are stuck, it takes seconds to know whether that is

@@ -225,8 +225,10 @@ func TestADeadSenderHoldsAlertsBackOnlyBriefly(t *testing.T) {
 	const alerts = `, {alert: Chained, expr: n < 2}, {alert: Direct, expr: 'count(last_over_time({__name__=~"errors|load"}[20s])) < 2'}`
 	scenario(t, countOfBoth+alerts, func(t *testing.T, g *gateway) {
 		g.holdUpErrors(40 * time.Second)
+		time.Sleep(4 * time.Minute)
+		require.Empty(t, slices.Concat(g.notices("Direct"), g.notices("Chained")), "the sender may only be held up")
+		time.Sleep(40 * time.Second)
 		require.NotEmpty(t, g.notices("Direct"))
-		time.Sleep(280 * time.Second)
 		require.NotEmpty(t, g.notices("Chained"))
 		time.Sleep(20 * time.Minute)
 

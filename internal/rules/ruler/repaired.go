@@ -23,8 +23,8 @@ func (r *round) recordedInputs(rule *ruleset.Rule) (inputs []recordedInput) {
 	if r.rules.level < level.Grown {
 		return nil
 	}
-	upstream, _ := r.index().UpstreamRules(rule, maxUpstream)
-	for _, source := range upstream[1:] {
+	recorders, _ := r.upstreamRecorders(rule)
+	for _, source := range recorders {
 		if r.units[source.Group] == nil {
 			r.units[source.Group] = repair.Units(source.Group)
 		}

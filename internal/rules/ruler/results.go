@@ -45,24 +45,32 @@ func (r *round) dropResult(t *task) {
 // keepSeries keeps the labels of a rule's last result if they fit. Otherwise its next task does as a new owner's.
 func (w *worker) keepSeries(memory *ruleMemory, series eval.SeriesSet) {
 	w.lastResults.Release(memory.seriesBytes)
-	w.keptBytes -= memory.seriesBytes
+	w.keptBytes.Add(-memory.seriesBytes)
 	memory.series = nil
 	memory.seriesBytes = 0
 	if bytes := series.Bytes(); takeSeries(w.lastResults, bytes) {
 		memory.series = series
 		memory.seriesBytes = bytes
-		w.keptBytes += bytes
+		w.keptBytes.Add(bytes)
 	}
+}
+
+// affordKept charges for provisional results, until releaseForgotten finds them gone. A round's tasks may call it concurrently.
+func (w *worker) affordKept(bytes int64) error {
+	if !takeSeries(w.lastResults, bytes) {
+		return errNoRoomForResult
+	}
+	w.keptBytes.Add(bytes)
+	return nil
 }
 
 // releaseForgotten gives back the series of the rules that the worker no longer remembers.
 func (w *worker) releaseForgotten() {
 	var kept int64
 	for _, memory := range w.memory {
-		kept += memory.seriesBytes
+		kept += memory.seriesBytes + memory.ahead.Bytes() + memory.unrepaired.Bytes()
 	}
-	w.lastResults.Release(w.keptBytes - kept)
-	w.keptBytes = kept
+	w.lastResults.Release(w.keptBytes.Swap(kept) - kept)
 }
 
 // lastSeries returns those of a recording rule's last result, unless they are RuleState.Unlisted and were not kept.

@@ -156,8 +156,7 @@ func (r *round) newTask(rule *ruleset.Rule, span schedule.Span, inputsUntil int6
 	t.first = t.Task
 	t.first.Rule = memory.viewing
 	if span.N > 0 && t.isAhead() {
-		t.first.Rule, _ = r.ahead(memory.viewing, t.Span.Last()) // readinessOf has tried a later time.
-		t.first.Live = false
+		t.sources = r.sourcesOf(rule)
 	}
 	if t.state.Replay != nil && t.state.Replay.Held.End != 0 {
 		t.recordedInputs = r.recordedInputs(rule)
@@ -177,7 +176,7 @@ func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
 		r.memory[rule.ID] = memory
 	}
 	if memory.catalog != r.rules || memory.rule != rule {
-		memory.viewing = r.withView(rule)
+		memory.viewing = r.viewingIndex().WithView(rule)
 		memory.rule = rule
 		memory.catalog = r.rules
 		memory.inputs = r.index().Inputs(rule)
@@ -185,13 +184,13 @@ func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
 	return memory
 }
 
-// withView returns a rule as its queries are run. The round's tasks may call it concurrently.
-func (r *round) withView(rule *ruleset.Rule) *ruleset.Rule {
-	replaced := r.rules.tenants[r.key.Namespace.Tenant].replaced
-	if replaced == nil {
-		return rule
+// viewingIndex returns the index that gives rules their views. The round's tasks may call it concurrently.
+func (r *round) viewingIndex() ruleset.Index {
+	rules := r.rules.tenants[r.key.Namespace.Tenant]
+	if rules.replaced == nil {
+		return rules.index
 	}
-	return r.index().WithReplaced(func(metric string) []*ruleset.Group { return replaced()[metric] }).WithView(rule)
+	return rules.index.WithReplaced(func(metric string) []*ruleset.Group { return rules.replaced()[metric] })
 }
 
 // withinBatch shortens a span whose times take a query each, so that the group's other rules do not wait for long.

@@ -100,7 +100,7 @@ type RuleState struct {
 	Decided     *Result      `json:"decided,omitempty"`
 	Closing     eval.Closing `json:"closing,omitzero"`
 	MostClosing eval.Closing `json:"most_closing,omitzero"`
-	// AwaitedUntil is that of a Stalled rule's eval.Backlog.
+	// AwaitedUntil is that of the eval.Backlog of a rule that is Stalled, or that alerts.
 	AwaitedUntil int64 `json:"awaited_until,omitempty"`
 }
 

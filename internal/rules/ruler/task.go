@@ -24,7 +24,9 @@ type task struct {
 	missed int
 
 	inputsUntil int64     // the latest time for which the rules that it reads have stored their results
-	first       eval.Task // what it evaluates now: Task with its view, and with the inputs inlined that it is ahead of
+	first       eval.Task // what it evaluates now: Task, with its view
+	// sources is set if it is ahead of its inputs.
+	sources []eval.Source
 	// recordedInputs is set if the rule has a Replay for late samples.
 	recordedInputs []recordedInput
 	// earlierSamples is how many of RuleState.Unwritten it tries to write.
@@ -77,6 +79,9 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 	state.Done = t.Span.Last()
 	state.Error = errorText(t.tally.LastErr)
 	state.Timing = Timing{r.now, t.took.Seconds()}
+	if awaited := t.memory.backlog.AwaitedUntil; t.Rule.Alerting && r.now < awaited {
+		state.AwaitedUntil = awaited
+	}
 	if closing := t.memory.backlog.Closing; r.now < closing.Until {
 		state.Closing = closing
 	}
@@ -139,7 +144,16 @@ func (t *task) lastRecording() eval.Recording {
 }
 
 func (r *round) evaluateAlerts(ctx context.Context, t *task) {
-	span, provisional, err := r.cfg.CheckAlert(ctx, t.first, r.senders(t))
+	watched := t.Task
+	if t.isAhead() {
+		watched.Rule = r.withUpstream(t.Rule)
+	}
+	span, provisional, err := r.cfg.CheckAlert(ctx, watched, r.senders(t))
+	if err != nil {
+		t.err = err
+		return
+	}
+	e, span, err := r.provideAhead(ctx, t, span)
 	if err != nil {
 		t.err = err
 		return
@@ -148,8 +162,8 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	t.first.Span = span
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
-	doubts := r.cfg.Doubts(t.first, r.senders(t), t.state.Alerts, r.unconfirmed(t, provisional))
-	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, doubts)
+	doubts := e.Doubts(t.first, r.senders(t), t.state.Alerts, r.unconfirmed(t, provisional))
+	res, err := e.Alert(ctx, t.first, t.state.Alerts, doubts)
 	if err == nil {
 		err = doubts.Confirm(ctx)
 	}

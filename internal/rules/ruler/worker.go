@@ -46,7 +46,7 @@ type worker struct {
 	undisturbed int
 	refusals    int // rounds in a row in which some rule was refused
 	memory      map[uint64]*ruleMemory
-	keptBytes   int64 // charged to Ruler.lastResults
+	keptBytes   atomic.Int64 // charged to Ruler.lastResults
 	editions    editions
 	repairs     repairs
 	lastBarred  map[uint64]int64 // round.barred of the last round
@@ -65,10 +65,13 @@ type ruleMemory struct {
 	inputs      []ruleset.Input
 	catalog     *catalog      // that inputs come from
 	rule        *ruleset.Rule // likewise
-	viewing     *ruleset.Rule // that rule, as round.withView returns it
+	viewing     *ruleset.Rule // that rule, with its view
 
 	// repeatsUntil is the latest time of which an attempt that left no Result may have stored samples.
 	repeatsUntil int64
+
+	// The results that an alerting rule's first evaluation, and its Replay, do not find stored. Either may be nil.
+	ahead, unrepaired *eval.Provisional
 
 	backlog    eval.Backlog
 	replayPace schedule.Pace
@@ -132,7 +135,7 @@ func (w *worker) run(ctx context.Context) {
 func (w *worker) retire() {
 	w.repairs.reset()
 	w.alerts.settle(w.account, &State{})
-	w.lastResults.Release(w.keptBytes)
+	w.lastResults.Release(w.keptBytes.Load())
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.workers, w.key)

@@ -32,6 +32,8 @@ import (
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/notify"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/drop"
 )
 
 var errDown = fault.Refused("no node answers")
@@ -51,6 +53,7 @@ type world struct {
 	queries   []eval.Query
 	gateways  map[string]*gateway
 	level     level.Level
+	drops     *drop.Rules
 	changeLog
 	faults
 }
@@ -60,6 +63,7 @@ type faults struct {
 	nodesDown, registersDown, disksFull, alertmanagerDown bool
 	otherShardDown                                        bool   // one that holds nothing of the rules
 	refused, slow                                         string // queries with this text are refused, or take 40 s a step
+	refusedRange                                          string // range queries with just this text are refused
 	tooLarge                                              string // queries with this text fail for good
 	downFrom                                              string // the nodes go down just before a query with this text
 
@@ -102,7 +106,7 @@ func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway
 	g := &gateway{world: w}
 	keeper := &clock.Keeper{Guess: func() time.Time { return time.Now().Add(clockError) }, Ask: g.askClocks}
 	g.ruler = New(Config{
-		Self: id, Cluster: g, Repairs: g, Memory: cmp.Or(w.memory, 8<<30), Evaluator: eval.Evaluator{Query: g.query, ExternalURL: &url.URL{}, ExternalLabels: w.externalLabels, MaxResultBytes: ResultsShare(w.memory)},
+		Self: id, Cluster: g, Repairs: g, Memory: cmp.Or(w.memory, 8<<30), Evaluator: eval.Evaluator{Query: g.query, Drops: w.dropRules, ExternalURL: &url.URL{}, ExternalLabels: w.externalLabels, MaxResultBytes: ResultsShare(w.memory)},
 		Alertmanagers: []*url.URL{{Scheme: "http", Host: "alertmanager.invalid"}}, Client: &http.Client{Transport: g},
 		Clock: keeper, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -326,6 +330,9 @@ func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value,
 		if g.Hampered(ctx) || (f.refused != "" && strings.Contains(q.Text, f.refused)) {
 			return errDown
 		}
+		if f.refusedRange == q.Text && q.Step > 0 {
+			return errDown
+		}
 		if f.tooLarge != "" && strings.Contains(q.Text, f.tooLarge) {
 			return fault.Invalid("too many series")
 		}
@@ -353,6 +360,15 @@ func (w *world) evaluateVisible(q eval.Query, grid leaf.Grid) (parser.Value, err
 	text := q.Text
 	var all []promql.Series
 	w.locked(func() { all = slices.Collect(maps.Values(w.series)) })
+	if adding, ok := q.Visible.(interface {
+		Added([]*labels.Matcher) []labels.Labels
+	}); ok {
+		for _, series := range adding.Added(nil) {
+			if !slices.ContainsFunc(all, func(s promql.Series) bool { return labels.Equal(s.Metric, series) }) {
+				all = append(all, promql.Series{Metric: series})
+			}
+		}
+	}
 	for i := 0; i < len(all) && q.Visible != nil; i++ {
 		all[i] = q.Visible.Of(all[i])
 	}
@@ -416,6 +432,11 @@ func (g *gateway) Senders() (report SenderReport) {
 		report.Waited = time.Since(g.writeWaitsSince)
 	}
 	return report
+}
+
+func (w *world) dropRules(tenant.ID) (rules *drop.Rules) {
+	w.locked(func() { rules = w.drops })
+	return rules
 }
 
 func (w *world) Level() (l level.Level) {

@@ -97,13 +97,15 @@ func (u Uptime) Unsettled(done, now int64, stillComing bool) (holds []Hold) {
 		}
 		h := Hold{first, first.End}
 		due := first.Due() // The calm between two outages does not count, or a hold would grow with each that it takes in.
+		down := first.End - first.Start
 		for _, next := range outages[i+1:] {
 			if next.Start < due {
 				h.End = next.End
 				due = max(due, next.Due())
+				down += next.End - next.Start
 			}
 		}
-		if h.End == 0 || now < h.Due() || stillComing {
+		if h.End == 0 || now < (Outage{Start: h.End - down, End: h.End}).Due() || stillComing {
 			holds = append(holds, h)
 		}
 	}

@@ -125,12 +125,30 @@ type PartialView interface {
 	Metrics() []string
 }
 
+// An AddingView has series that may have no stored sample. Its method Of gives them theirs.
+type AddingView interface {
+	View
+	Added(selector []*labels.Matcher) []labels.Labels
+}
+
+// withSeries adds empty series to a sorted matrix, unless it has them.
+func withSeries(m promql.Matrix, added []labels.Labels) promql.Matrix {
+	for _, series := range added {
+		m = append(m, promql.Series{Metric: series})
+	}
+	slices.SortStableFunc(m, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	return slices.CompactFunc(m, func(a, b promql.Series) bool { return labels.Equal(a.Metric, b.Metric) })
+}
+
 func (s *rawStorage) findVisible(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
 	view := s.r.req.Visible
 	if view == nil {
 		return s.find(ctx, ms, start, end)
 	}
 	m, err := s.find(ctx, ms, start, end+view.Reach())
+	if adding, ok := view.(AddingView); ok {
+		m = withSeries(m, adding.Added(ms))
+	}
 	for i := range m {
 		m[i] = within(view.Of(m[i]), start, end)
 	}

@@ -17,7 +17,6 @@ import (
 
 const (
 	step    = 60_000
-	heldAt  = 10 * step
 	lastAt  = 30 * step
 	records = `{record: a, expr: 'sum by (job) (x)', labels: {k: '$1"'}}, {record: a, expr: 'sum by (job) (-x)', labels: {k: two}},
 		{record: b, expr: 'x > 40'}, {record: c, expr: 'max by (job) (a) + 1'}, {record: d, expr: 'scalar(sum(x))'},
@@ -54,72 +53,40 @@ func storedUntil(t *testing.T, g *Group, until int64) (all []promql.Series) {
 	return all
 }
 
-func inlineLast(g *Group) *Rule {
-	inlined, _ := tryToInlineLast(g)
-	return inlined
-}
-
-func tryToInlineLast(g *Group) (_ *Rule, ok bool) {
-	return NewIndex([]*Group{g}).Inline(g.Rules[len(g.Rules)-1], lastAt, func(*Rule) (int64, bool) { return heldAt, true })
-}
-
-func TestAnInlinedQueryGivesWhatTheRecordedSeriesWill(t *testing.T) {
-	for _, expr := range []string{
-		`a`, `b`, `c`, `d`, `e`, `-f ^ 2`, `a{job="a.b"}`, `a{job!="api", k="two"}`, `a{job=~"a.*"}`, `a{job!~"a.*"}`, `c{job=""}`,
-		`{__name__=~"b|f|z"}`, `topk(scalar(d) / 100, f)`, `f / on(job) x`, `time() - timestamp(f)`,
-		`rate(c[5m])`, `sum_over_time(a[20m])`, `last_over_time(e[3m])`, `max_over_time(sum(b)[10m:2m])`,
-		`f offset 3m`, `f - f offset 25m`, `delta(f[4m] offset 2m)`, `f @ 1200`,
-		`absent(e{k="", job="j"})`, `absent((b{job="api"}))`, `absent_over_time(b{job="a.b"}[2m])`, `absent(c{job="p", job=~"p|q"})`,
+func TestFutureSeriesAreThoseThatTheRulesWillRecord(t *testing.T) {
+	for _, selector := range []string{
+		`a{job!="sent"}`, `b`, `d`, `a{job="a.b"}`, `a{job!="api", k="two"}`, `a{job=~"a.*"}`, `a{job!~"a.*|sent"}`, `c{job=""}`, `{__name__=~"b|f|z"}`,
 	} {
-		g := compile(t, fmt.Sprintf("%s, {alert: A, expr: %q}", records, expr))
-		g.Grid.Phase = 0
-		want := query(t, storedUntil(t, g, lastAt), expr)
-		require.NotEmpty(t, want, expr)
-		inlined, ok := tryToInlineLast(g)
-		require.True(t, ok, expr)
-		require.Equal(t, want.String(), query(t, storedUntil(t, g, heldAt), inlined.Query).String(), expr)
+		g := compile(t, fmt.Sprintf("%s, {alert: A, expr: %q}", records, selector))
+		seriesOf := func(recordedUntil int64, text string) (series []string) {
+			for _, s := range query(t, storedUntil(t, g, recordedUntil), text) {
+				if s.Floats[len(s.Floats)-1].T == lastAt {
+					series = append(series, s.Metric.String())
+				}
+			}
+			return series
+		}
+		want := seriesOf(lastAt, selector)
+		require.NotEmpty(t, want, selector)
+		require.Equal(t, want, seriesOf(-1, NewIndex([]*Group{g}).FutureSeries(g.Rules[len(g.Rules)-1].Windows()[0].Matchers)), selector)
 	}
 }
 
-func TestAnInlinedWindowHasOneSampleForEachEvaluation(t *testing.T) {
-	g := compile(t, `{record: f, expr: vector(1)}, {alert: A, expr: "count_over_time(f[90s])"}`)
-	g.Grid.Phase = 17_000
-	for at, want := range map[int64]float64{17_000: 2, 46_000: 2, 47_000: 1, 76_000: 1} {
-		answer, err := oracle.Query(nil, inlineLast(g).Query, leaf.Grid{Start: 20*step + at, N: 1}, 5*60_000)
-		require.NoError(t, err)
-		require.Equal(t, want, answer.Matrix[0].Floats[0].F, at)
-	}
-}
-
-func TestAnInlinedRuleKeepsItsQueryOffset(t *testing.T) {
-	late := compile(t, `{record: f, expr: time()}`)
-	late.Grid.Phase = 0
-	late.Offset = 2 * step
-	reader := compile(t, `{alert: A, expr: time() - f}`).Rules[0]
-	inlined, _ := NewIndex([]*Group{late}).Inline(reader, lastAt, func(*Rule) (int64, bool) { return heldAt, true })
-	require.EqualValues(t, 120, query(t, nil, inlined.Query)[0].Floats[0].F)
-}
-
-func TestAQueryThatCannotBeInlinedWholeSaysSo(t *testing.T) {
+func TestTheQueryOfFutureSeriesIsBoundedAndParses(t *testing.T) {
 	doubling := `{record: r0, expr: x}`
 	for i := range 40 {
 		doubling += fmt.Sprintf(", {record: r%d, expr: r%[2]d + r%[2]d}", i+1, i)
 	}
-	for _, rules := range []string{doubling, `{record: a, expr: x or a}, {alert: A, expr: a}`, `{record: a, expr: x}, {alert: A, expr: "rate(a[1w])"}`} {
-		inlined, ok := tryToInlineLast(compile(t, rules))
-		require.False(t, ok, rules)
-		require.Less(t, len(inlined.Query), 64<<10)
+	for _, rules := range []string{doubling, `{record: a, expr: x or a}`, records + `, {record: r, expr: 'info(f, {__name__=~"a|b"}) + absent(c) + rate(d[1m])'}`} {
+		g := compile(t, rules)
+		text := NewIndex([]*Group{g}).FutureSeries(g.Rules[len(g.Rules)-1].Output().Matchers)
+		require.Less(t, len(text), 64<<10)
+		_, err := parseExpr(text)
+		require.NoError(t, err, text)
 	}
 }
 
-func TestAnInlinedRuleListsTheSelectorsOfItsSenders(t *testing.T) {
-	g := compile(t, `{record: a, expr: "rate(x[1m])"}, {alert: A, expr: "max_over_time(a[2m]) > y"}`)
-	selectors := inlineLast(g).Selectors
-	require.Equal(t, `[{__name__="x"} {__name__="y"}]`, fmt.Sprint(selectors))
-	require.EqualValues(t, 3*60_000, selectors[0].Range)
-}
-
-func TestInfoReadsOnlyItsInfoMetricsAndKeepsItsMatchers(t *testing.T) {
+func TestInfoReadsOnlyItsInfoMetrics(t *testing.T) {
 	for expr, reads := range map[string]string{
 		`info(f)`:              `{__name__="target_info"}`,
 		`info(f, {job="api"})`: `{__name__="target_info"}`,
@@ -129,11 +96,6 @@ func TestInfoReadsOnlyItsInfoMetricsAndKeepsItsMatchers(t *testing.T) {
 		require.NoError(t, err)
 		g := Compile(Namespace{}, spec, 0)
 		require.ElementsMatch(t, []string{`{__name__="f"}`, reads}, textsOf(g.Rules[len(g.Rules)-1].Selectors))
-
-		inlined := inlineLast(g)
-		_, err = parseExpr(inlined.Query)
-		require.NoError(t, err)
-		require.Subset(t, textsOf(inlined.Selectors), []string{`{__name__="x"}`, reads})
 	}
 }
 
