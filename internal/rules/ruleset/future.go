@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/pattern"
 )
 
 // maxExpanded is the most rules in one query of FutureSeries. A selector past them reads what is stored.
@@ -18,7 +20,7 @@ const maxExpanded = 64
 // run yet. Only the labels of its result count. Windows and offsets within those rules read what is stored.
 func (x Index) FutureSeries(matchers []*labels.Matcher) string {
 	f := future{index: x}
-	return f.selector(&parser.VectorSelector{LabelMatchers: matchers}, nil).String()
+	return pattern.Escape(f.selector(&parser.VectorSelector{LabelMatchers: matchers}, nil).String())
 }
 
 type future struct {
@@ -91,7 +93,7 @@ func (f *future) selector(v *parser.VectorSelector, within []*Rule) parser.Expr 
 func (f *future) recorded(w *Rule, within []*Rule) string {
 	query := w.Query
 	if expr, err := parseExpr(w.Query); err == nil {
-		query = f.rewrite(expr, append(slices.Clip(within), w)).String()
+		query = pattern.PrintAs(expr, func() string { return f.rewrite(expr, append(slices.Clip(within), w)).String() })
 		if expr.Type() == parser.ValueTypeScalar {
 			query = fmt.Sprintf("vector(%s)", query)
 		}
@@ -108,15 +110,15 @@ func matching(query string, matchers []*labels.Matcher) string {
 		if m.Name == model.MetricNameLabel {
 			continue
 		}
-		pattern := m.Value
+		expr := m.Value
 		if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
-			pattern = regexp.QuoteMeta(m.Value)
+			expr = regexp.QuoteMeta(m.Value)
 		}
 		operator := "and"
 		if m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp {
 			operator = "unless"
 		}
-		marked := fmt.Sprintf(`label_replace(%s, %q, "1", %q, %q)`, query, mark, m.Name, pattern)
+		marked := fmt.Sprintf(`label_replace(%s, %q, "1", %q, %q)`, query, mark, m.Name, expr)
 		query = withLabel(fmt.Sprintf("%s %s on(%s) %s", marked, operator, mark, withLabel("vector(1)", mark, "1")), mark, "")
 	}
 	return query

@@ -12,12 +12,15 @@ import (
 
 func TestARulesQueryParsesAgain(t *testing.T) {
 	for _, expr := range []string{`hits{path="/caf\ufffd"}`, `sum by ("nan", a, "Inf") (x) * on ("without") group_left ("nan") y`} {
-		r := Compile(Namespace{}, GroupSpec{Rules: []RuleSpec{{Record: "r", Expr: expr}}}, 0).Rules[0]
+		g := Compile(Namespace{}, GroupSpec{Rules: []RuleSpec{{Record: "r", Expr: expr}}}, 0)
+		r := g.Rules[0]
 		again, err := parseExpr(r.Query)
 		require.NoError(t, err, r.Query)
 		written, err := parseExpr(expr)
 		require.NoError(t, err)
 		require.Equal(t, written.String(), again.String())
+		_, err = parseExpr(NewIndex([]*Group{g}).FutureSeries([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "r")}))
+		require.NoError(t, err)
 	}
 }
 
