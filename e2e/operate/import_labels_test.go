@@ -82,6 +82,12 @@ func TestAnImportComparesItsTargetsWithTheClustersInBothDirections(t *testing.T)
 		require.Equal(t, []float64{61}, counts(c, `up{tenant_id=""}`))
 		require.Equal(t, []float64{50}, counts(c, `up{tenant_id="b"}`))
 	})
+	run("a flag that would merge two sites", func(t *testing.T, c rig.Client, bucket string) {
+		thanosBlock(t, bucket, meta(`"site":"eu"`), history(target+"}"))
+		thanosBlock(t, bucket, meta(`"site":"us"`), rig.Series(target+"}", now-hour+second, now-10*minute, minute, one))
+		c.Write(live(target + "}"))
+		require.Equal(t, []string{"--label", "site=", "--only", "site=eu"}, advisedFlags(t, c, bucket))
+	})
 	run("a ruler and equal targets", func(t *testing.T, c rig.Client, bucket string) {
 		for _, labels := range []string{`"site":"eu"`, `"site":"us"`, `"zone":"closed"`, `"replica":"0"`} {
 			thanosBlock(t, bucket, meta(labels), history(target+"}"), history(watchdog+"}"))

@@ -22,7 +22,7 @@ type mismatch struct {
 // verdict fails if any source would count beside the cluster's series of its targets. The flags that the error advises
 // change no other source.
 func (c *labelCheck) verdict(all []*sighting) error {
-	if tenants := sharingTenants(all, func(s *sighting) []match { return s.exact }); tenants != nil {
+	if tenants := sharingTenants(all); tenants != nil {
 		return fault.Invalid("nothing was written: without %s, the tenants %q and %q would share series. Import each by itself, "+
 			"as with --only %[1]s=%[2]s and a --tenant of its own", receiveTenantLabel, tenants[0], tenants[1])
 	}
@@ -112,18 +112,37 @@ func (c *labelCheck) commonFlags(all []*sighting, mismatches []mismatch) (given 
 			return given, false
 		}
 	}
-	return given, sharingTenants(all, func(s *sighting) []match { return s.others }) == nil
+	return given, !c.mergesSenders(all, given)
 }
 
-// sharingTenants returns two tenants of Thanos Receive that have met the same series of the cluster, or nil.
-func sharingTenants(all []*sighting, matchesOf func(*sighting) []match) []string {
+// mergesSenders reports whether some values of --label would give the same labels to sources that differ in more than their replica.
+// Only the advice depends on it, so any label with that word in its name counts, such as Receive's receive_replica.
+func (c *labelCheck) mergesSenders(all []*sighting, given map[string]string) bool {
+	sender := func(s *sighting, given map[string]string) string {
+		external := c.withoutReplica(s.block.external(given)).Map()
+		maps.DeleteFunc(external, func(name, _ string) bool { return strings.Contains(name, "replica") })
+		return labels.FromMap(external).String()
+	}
+	former := map[string]string{}
+	for _, s := range all {
+		before, after := sender(s, c.given), sender(s, given)
+		if other, isTaken := former[after]; isTaken && other != before {
+			return true
+		}
+		former[after] = before
+	}
+	return false
+}
+
+// sharingTenants returns two tenants of Thanos Receive that would write the same series of the cluster, or nil.
+func sharingTenants(all []*sighting) []string {
 	owners := map[[2]string]string{}
 	for _, s := range all {
 		tenant := s.block.Thanos.Labels[receiveTenantLabel]
 		if tenant == "" {
 			continue
 		}
-		for _, m := range matchesOf(s) {
+		for _, m := range s.exact {
 			if owner := owners[m.key()]; owner != "" && owner != tenant {
 				return []string{owner, tenant}
 			}
