@@ -185,7 +185,7 @@ func (tr pairTrouble) play(tb testing.TB, scrapes int) (f *pairFleet, atRest, he
 	return f, atRest, heap, counted
 }
 
-// It is not parallel, since it weighs the process' heap.
+// It is not parallel, since it weighs the process' heap. That can also shrink, as what earlier tests have left is freed.
 func TestAPairStaysSmallAndCountedThroughTrouble(t *testing.T) {
 	troubles := pairTroubles(6000)
 	for _, tr := range troubles[:suite.Size(3, len(troubles))] {
@@ -194,7 +194,6 @@ func TestAPairStaysSmallAndCountedThroughTrouble(t *testing.T) {
 			t.Logf("%.0f bytes a series at rest, and then %.0f, of which %.0f are counted", atRest, heap, counted)
 			require.Less(t, heap-atRest, tr.growth)
 			require.Less(t, heap, 1.05*counted)
-			require.Less(t, counted, 1.4*heap)
 			require.False(t, f.LeavesChoiceToReads())
 			f.requireOneSampleAScrape(t)
 			runtime.KeepAlive(f)

@@ -72,19 +72,19 @@ func TestTheEventsOfAReturnHaveNoCopyOfTheLabels(t *testing.T) {
 	const series, now = 20_000, int64(1e12)
 	sh := storetest.New(t)
 	scrapeContainers(sh, series, now)
+	sh.Flush()
+	before := liveHeap()
 	sh.RetireAll()
 	sh.Flush()
 	mark := sh.Mark()
 	scrapeContainers(sh, series, now+900_000)
+	sh.Flush()
+	require.Less(t, (liveHeap()-before)/series, 300.0)
+
 	events, _ := sh.Events(nil, "m7", mark)
 	require.Len(t, events, 2*series/50)
 	require.Equal(t, store.Surprise, events[len(events)-1].Kind)
 	require.Equal(t, containerSeries(series-43), events[len(events)-1].Series.Labels())
-
-	withMark := liveHeap()
-	runtime.KeepAlive(mark)
-	require.Less(t, (withMark-liveHeap())/series, 250.0)
-	runtime.KeepAlive(sh)
 }
 
 func TestARewriteOutlivesItsSeries(t *testing.T) {
