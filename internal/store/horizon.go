@@ -67,6 +67,25 @@ func (sh *Shard) horizonOfCut(files []*shardfile.File, cut shardfile.Cut) batch.
 	return needed
 }
 
+// Leaving returns the time before which samples leave the disk, and the size of the files that are waiting to give some up.
+func (s *Store) Leaving(m *cluster.Map) (before, bytes int64) {
+	keep := s.tier.LocalRetention()
+	if keep == 0 {
+		return noSamples, 0
+	}
+	before = m.Clock - keep.Milliseconds()
+	cut := shardfile.CutBefore(before, keep)
+	for _, sh := range s.openShards() {
+		files, _, _ := sh.view()
+		for _, f := range files {
+			if !f.Remote() && (f.Newest() < before || cut.Divides(f)) {
+				bytes += f.Size()
+			}
+		}
+	}
+	return before, bytes
+}
+
 // AwaitsOffload reports whether only a checkpoint is lacking for more files to leave the disk.
 func (sh *Shard) AwaitsOffload() bool {
 	sh.mu.RLock()

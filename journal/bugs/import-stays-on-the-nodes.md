@@ -6,7 +6,7 @@
 
 **Cause.** A checkpoint packs old and live samples into one file, and a file left only when its newest sample was old.
 
-**Fix.** The primary offers the old part of a wide file, and each replica keeps the rest. It needs no new format. See [the decision](../dividing-wide-files.md).
+**Fix.** The primary offers the old part of a wide file, and each replica keeps the rest. While such files take more of a disk than is left, old samples wait, so a slow bucket does not stop live writes either. It needs no new format. See [the decision](../dividing-wide-files.md).
 
 **Tests.** `TestImportedSamplesLeaveTheDiskAndLiveOnesStay` reads every sample back, through changes of primary, a restart and both kinds of restore. `TestImportedSamplesLeaveADiskThatTheyHaveFilled` has no room to spare.
-`TestDividedFilesMatchTheModel` and `TestRebuiltPartsOfFilesMatchTheModel` add deletions, crashes, copies and lost objects.
+`TestDividedFilesMatchTheModel` and `TestRebuiltPartsOfFilesMatchTheModel` add deletions, crashes, copies and lost objects. `TestOldSamplesWaitForTheBucketAndLeaveTheRoomToLiveOnes` has no bucket at work.

@@ -1,10 +1,44 @@
 package host
 
 import (
+	"slices"
+
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 )
+
+const causeAwaitsBucket = "old samples wait until earlier ones have left a node's disk for the bucket; retry shortly"
+
+// paceOldSamples keeps an import that outruns the bucket from filling the disk, which would stop live writes too. Samples that are
+// older than the local retention wait while the files that are on their way out take more than the room that is left.
+func (h *Host) paceOldSamples(room int64) {
+	m := h.cfg.Control.Map()
+	if m == nil {
+		return
+	}
+	before, leaving := h.cfg.Store.Leaving(m)
+	if leaving > max(room, 0) {
+		h.capacity.waitBefore.Store(&before)
+	} else {
+		h.capacity.waitBefore.Store(nil)
+	}
+}
+
+// awaitsBucket reports whether an entry has samples, and all of them must wait for room.
+func (h *Host) awaitsBucket(entry []byte) bool {
+	before := h.capacity.waitBefore.Load()
+	if before == nil {
+		return false
+	}
+	var b batch.Batch
+	if b.Decode(entry) != nil || len(b.Floats)+len(b.Histograms) == 0 {
+		return false
+	}
+	hasNewFloat := slices.ContainsFunc(b.Floats, func(f batch.Float) bool { return f.T >= *before })
+	hasNewHistogram := slices.ContainsFunc(b.Histograms, func(h batch.Histogram) bool { return h.T >= *before })
+	return !hasNewFloat && !hasNewHistogram
+}
 
 // horizonEntry returns the entry by which a shard's primary lets more files leave the disk, or nil if none is due.
 func (h *Host) horizonEntry(s *slot, sh *store.Shard) []byte {

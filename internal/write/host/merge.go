@@ -38,7 +38,7 @@ type chain struct {
 // come since its fence.
 func (h *Host) mayMerge(e batch.Entry, logFull bool) bool {
 	sh := h.Held(e.Shard)
-	if sh == nil || logFull || e.Ticket != 0 || h.cramped(e.Shard) {
+	if sh == nil || logFull || e.Ticket != 0 || h.cramped(e.Shard) || h.awaitsBucket(e.Data) {
 		return false
 	}
 	_, isCurrent := sh.Spares(nil, e.Fence)

@@ -62,6 +62,8 @@ func Spare(dir string) int64 {
 // whole log only just fits, and a shard takes no samples unless enough of its members are not.
 type capacity struct {
 	anyShort atomic.Bool // spares writes the lock
+	// waitBefore is nil, or the time before which samples must wait for the bucket. See paceOldSamples.
+	waitBefore atomic.Pointer[int64]
 
 	mu    sync.Mutex
 	short map[cluster.ID]time.Duration // until when
@@ -126,6 +128,7 @@ func (h *Host) followRoom() {
 		spare := disk.spare()
 		most = min(most, max((spare+size)/4, h.segmentBytes()))
 		_ = h.ballast.refill(disk.Size, spare-size) // If the disk is failing, the log says so.
+		h.paceOldSamples(spare - size)
 		if spare < size {
 			h.capacity.noteShort(h.cfg.ID, h.now())
 			h.metrics.diskErrors.Inc() // so that the alert for a full disk fires

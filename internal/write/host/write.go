@@ -315,6 +315,8 @@ func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte, hasExe
 		return h.vetStep(e, w, logFull)
 	case h.cramped(e.Shard) && hasSamples(e.Data):
 		w.cause = noRoom
+	case h.awaitsBucket(e.Data):
+		w.cause = causeAwaitsBucket
 	case logFull:
 		w.cause = h.causeLogFull()
 	default:
