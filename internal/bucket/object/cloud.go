@@ -11,11 +11,14 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/s3blob"
 	"gocloud.dev/gcerrors"
+
+	"harborline.example/tidemark/internal/pulse"
 )
 
 // Open returns the store at a URL. It makes no request. Credentials come from the usual chain of the AWS SDK.
@@ -70,14 +73,11 @@ func (c cloud) Get(ctx context.Context, key string, offset, length int64) (io.Re
 	if gcerrors.Code(err) == gcerrors.NotFound {
 		return nil, fmt.Errorf("%s: %w", key, fs.ErrNotExist)
 	}
-	var reply interface{ HTTPStatusCode() int }
-	if errors.As(err, &reply) {
-		switch reply.HTTPStatusCode() {
-		case http.StatusRequestedRangeNotSatisfiable:
-			return http.NoBody, nil
-		case http.StatusForbidden, http.StatusBadRequest: // as for an object that is archived, or whose encryption key is disabled
-			return nil, fmt.Errorf("%w: %w", fs.ErrPermission, err)
-		}
+	switch statusOf(err) {
+	case http.StatusRequestedRangeNotSatisfiable:
+		return http.NoBody, nil
+	case http.StatusForbidden, http.StatusBadRequest: // as for an object that is archived, or whose encryption key is disabled
+		return nil, fmt.Errorf("%w: %w", fs.ErrPermission, err)
 	}
 	if err != nil {
 		return nil, err
@@ -89,8 +89,25 @@ func (c cloud) Put(ctx context.Context, key string, content io.Reader) error {
 	return c.upload(ctx, key, content, false)
 }
 
+// Create repeats an upload that gets 409. S3 answers so if another request for the key was under way, and has then stored nothing.
+// The next try tells whether the key exists.
 func (c cloud) Create(ctx context.Context, key string, content []byte) error {
-	return c.upload(ctx, key, bytes.NewReader(content), true)
+	const firstPause, lastPause = 25 * time.Millisecond, 2 * time.Second
+	for pause := firstPause; ; pause *= 2 {
+		err := c.upload(ctx, key, bytes.NewReader(content), true)
+		if statusOf(err) != http.StatusConflict || pause > lastPause || !pulse.Sleep(ctx, pause) {
+			return err
+		}
+	}
+}
+
+// statusOf returns the HTTP status with which a request failed, or 0.
+func statusOf(err error) int {
+	var reply interface{ HTTPStatusCode() int }
+	if errors.As(err, &reply) {
+		return reply.HTTPStatusCode()
+	}
+	return 0
 }
 
 // partsAtOnce bounds the memory of a large upload, each part of which is buffered.
@@ -99,7 +116,7 @@ const partsAtOnce = 2
 func (c cloud) upload(ctx context.Context, key string, content io.Reader, exclusive bool) error {
 	options := blob.WriterOptions{ContentType: "application/octet-stream", MaxConcurrency: partsAtOnce, IfNotExist: exclusive}
 	err := c.bucket.Upload(ctx, key, content, &options)
-	if gcerrors.Code(err) == gcerrors.FailedPrecondition {
+	if gcerrors.Code(err) == gcerrors.FailedPrecondition && statusOf(err) != http.StatusConflict {
 		return fmt.Errorf("%s: %w", key, fs.ErrExist)
 	}
 	return err

@@ -104,3 +104,28 @@ func TestAnArchivedObjectIsRefusedAndNotMissing(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrPermission)
 	require.NotErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestACreateThatConflictsIsRepeatedUntilItsOutcomeIsKnown(t *testing.T) {
+	for _, exists := range []bool{false, true} {
+		var tries atomic.Int32
+		s, err := object.Open(t.Context(), serveBucket(t, func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			switch {
+			case !bytes.Contains(body, []byte("manifest")) || r.Header.Get("If-None-Match") != "*":
+				http.Error(w, "<Error><Code>BadRequest</Code></Error>", http.StatusBadRequest)
+			case tries.Add(1) <= 4:
+				http.Error(w, "<Error><Code>ConditionalRequestConflict</Code></Error>", http.StatusConflict)
+			case exists:
+				http.Error(w, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
+			}
+		}))
+		require.NoError(t, err)
+		err = s.Create(t.Context(), "f/1", []byte("manifest"))
+		if exists {
+			require.ErrorIs(t, err, fs.ErrExist)
+		} else {
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, 5, tries.Load())
+	}
+}
