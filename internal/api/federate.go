@@ -9,9 +9,11 @@ import (
 
 	"github.com/klauspost/compress/flate"
 	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/api/federate"
 	"harborline.example/tidemark/internal/api/pointzip"
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/shared/fan"
@@ -19,22 +21,26 @@ import (
 )
 
 // This file serves /federate: the latest sample of each selected series, in a format that Prometheus can scrape. The engine
-// delivers series a page at a time. Each page is cut into parts, which are encoded and deflated on several cores, and then
+// delivers series a batch at a time. Each batch is cut into parts, which are encoded and deflated on several cores, and then
 // sent in order as one gzip stream.
 
 // federateNanos is less than a series takes to encode, so that a part is long enough to compress well.
 const federateNanos = 400
 
 func (s *Server) federate(ctx context.Context, w http.ResponseWriter, p *params) error {
-	l, err := s.lookupOfReplicas(p)
+	l, err := s.lookupOfAny(p)
+	everyReplica := p.everyReplica()
 	p.check("match[]", err)
 	p.fail(s.cfg.CheckNow())
 	if p.err != nil {
 		return p.err
 	}
 	texts := p.r.Form["match[]"]
-	if len(texts) == 0 { // A look-up would select all series.
-		l.Matchers = nil
+	l.Matchers = slices.DeleteFunc(l.Matchers, func(ms []*labels.Matcher) bool { return len(ms) == 0 }) // Prometheus gives nothing for {}.
+	if everyReplica {
+		for i := range l.Matchers {
+			l.Matchers[i] = append(l.Matchers[i], batch.EveryReplica())
+		}
 	}
 	l.End = s.cfg.Now().UnixMilli()
 	l.Start = l.End - engine.DefaultLookback
@@ -60,7 +66,7 @@ type federation struct {
 	body   *body
 	format expfmt.Format
 	gzip   *pointzip.Stream // or nil
-	last   *page.Series     // of the earlier pages, or nil
+	last   *page.Series     // of the earlier batches, or nil
 }
 
 func (f *federation) send(series []page.Series) error {

@@ -25,6 +25,20 @@ const maxSelectors = 500
 // lookup reads what the look-ups share. It returns an error in match[] apart,
 // because Prometheus words that by route.
 func (s *Server) lookup(p *params) (l engine.Lookup, matchErr error) {
+	l, err := s.lookupOfAny(p)
+	if err != nil {
+		return l, err
+	}
+	for _, ms := range l.Matchers {
+		if !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return m != nil && !m.Matches("") }) {
+			return l, errors.New("match[] must contain at least one non-empty matcher")
+		}
+	}
+	return l, nil
+}
+
+// lookupOfAny is lookup, but takes a selector that may match all series, such as {job=~".*"}.
+func (s *Server) lookupOfAny(p *params) (l engine.Lookup, matchErr error) {
 	l = engine.Lookup{Limit: p.limit(), Start: p.timeOr("start", -maxTime), End: p.timeOr("end", maxTime)}
 	texts := p.r.Form["match[]"]
 	if len(texts) > maxSelectors {
@@ -38,9 +52,6 @@ func (s *Server) lookup(p *params) (l engine.Lookup, matchErr error) {
 		ms, err := patterns.ParseSelector(s.parser, text)
 		if err != nil {
 			return l, err
-		}
-		if !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return m != nil && !m.Matches("") }) {
-			return l, errors.New("match[] must contain at least one non-empty matcher")
 		}
 		l.Matchers = append(l.Matchers, ms)
 	}

@@ -57,7 +57,7 @@ func (s *Server) remoteRead(ctx context.Context, w http.ResponseWriter, p *param
 	}
 	return s.sendBody(ctx, w, p.r, listed, func(ctx context.Context, b *body) error {
 		for _, l := range lookups {
-			b.warnOf(l)
+			b.warnOf(l.Lookup)
 		}
 		return send(ctx, b, lookups)
 	})
@@ -91,7 +91,7 @@ func decodeReadRequest(compressed []byte) (*prompb.ReadRequest, error) {
 	return req, req.Unmarshal(plain)
 }
 
-func negotiateRead(accepted []prompb.ReadRequest_ResponseType) (func(context.Context, *body, []engine.Lookup) error, error) {
+func negotiateRead(accepted []prompb.ReadRequest_ResponseType) (func(context.Context, *body, []readQuery) error, error) {
 	if len(accepted) == 0 {
 		return sendSamples, nil
 	}
@@ -107,7 +107,7 @@ func negotiateRead(accepted []prompb.ReadRequest_ResponseType) (func(context.Con
 }
 
 // readQueries gives each query's matchers the checks and limits of any other selector.
-func (s *Server) readQueries(queries []*prompb.Query, everyReplica bool) (lookups []engine.Lookup, listed running.Query, _ error) {
+func (s *Server) readQueries(queries []*prompb.Query, everyReplica bool) (lookups []readQuery, listed running.Query, _ error) {
 	if len(queries) > maxSelectors {
 		return nil, listed, fault.Invalid("more than %d queries", maxSelectors)
 	}
@@ -119,10 +119,12 @@ func (s *Server) readQueries(queries []*prompb.Query, everyReplica bool) (lookup
 			return nil, listed, err
 		}
 		texts = append(texts, pattern.SelectorText(ms))
+		l := readQuery{Lookup: engine.Lookup{Matchers: [][]*labels.Matcher{ms}, Start: q.StartTimestampMs, End: q.EndTimestampMs}}
 		if everyReplica {
-			ms = append(ms, batch.EveryReplica())
+			l.Matchers[0] = append(ms, batch.EveryReplica())
+		} else {
+			l.addSendersOwn(s.replicaLabels())
 		}
-		l := engine.Lookup{Matchers: [][]*labels.Matcher{ms}, Start: q.StartTimestampMs, End: q.EndTimestampMs}
 		// Prometheus gives the range of its whole expression, and in the hints that of this selector.
 		if h := q.Hints; h != nil && (h.StartMs != 0 || h.EndMs != 0) {
 			l.Start = h.StartMs
@@ -192,10 +194,10 @@ func (w *seriesWrapper) append(dst []byte, s page.Series) ([]byte, error) {
 	return append(dst, s.Data...), err
 }
 
-func sendChunks(ctx context.Context, b *body, lookups []engine.Lookup) error {
+func sendChunks(ctx context.Context, b *body, lookups []readQuery) error {
 	b.header.Set("Content-Type", "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse")
 	for i, l := range lookups {
-		err := b.stream(ctx, l, page.Chunks, func(series []page.Series) error {
+		err := l.stream(ctx, b, page.Chunks, func(series []page.Series) error {
 			_, err := b.addAll(encodeInParts(series, func(some []page.Series) encodedPart { return encodeFrames(some, i) }))
 			return err
 		})
@@ -227,14 +229,14 @@ func encodeFrames(series []page.Series, queryIndex int) (part encodedPart) {
 
 // sendSamples answers with one block of snappy. The block and each result in it begin with their lengths, so nothing can
 // be sent before the end. Meanwhile the pages are kept compressed.
-func sendSamples(ctx context.Context, b *body, lookups []engine.Lookup) error {
+func sendSamples(ctx context.Context, b *body, lookups []readQuery) error {
 	b.header.Set("Content-Type", "application/x-protobuf")
 	b.header.Set("Content-Encoding", "snappy")
 	b.keepParts()
 	total := 0
 	for _, l := range lookups {
 		firstPart, size := len(b.kept), 0
-		err := b.stream(ctx, l, page.Samples, func(series []page.Series) error {
+		err := l.stream(ctx, b, page.Samples, func(series []page.Series) error {
 			plain, err := b.addAll(encodeInParts(series, encodeSamples))
 			size += plain
 			if total+size > math.MaxInt32 {

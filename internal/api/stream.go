@@ -22,6 +22,10 @@ var errBrokenOff = errors.New("the reply was broken off")
 // statusBrokenOff is what the metrics record for such a reply. No client gets it.
 const statusBrokenOff = 599
 
+// abandonedAfter ends a stream whose client takes nothing. Prometheus reads a query's streams in turn, so a stream may have to wait
+// for long. It holds little meanwhile, and is cut off sooner if that memory is needed.
+const abandonedAfter = time.Hour
+
 // A body is a reply of any length. Its client can always tell whether it got all of it: by chunked encoding if the
 // parts are sent as they come, and by Content-Length if they are kept until the end.
 type body struct {
@@ -44,6 +48,7 @@ func (s *Server) sendBody(ctx context.Context, w http.ResponseWriter, r *http.Re
 		b.keepParts()
 	}
 	err := s.whileListed(ctx, r, q, func(ctx context.Context, entry *running.Entry) error {
+		defer context.AfterFunc(ctx, b.client.CutOff)() // An operator may stop the read while it waits for its client.
 		if err := fill(ctx, b); err != nil {
 			return err
 		}
@@ -99,11 +104,20 @@ func (b *body) write(part []byte) (err error) {
 	}
 	for len(part) > 0 && err == nil {
 		n := min(len(part), 2*spillBytes)
-		_ = http.NewResponseController(b.w).SetWriteDeadline(time.Now().Add(partTimeout))
+		b.extendDeadline()
 		b.client.Write(func() { _, err = b.w.Write(part[:n]) })
 		part = part[n:]
 	}
 	return err
+}
+
+// extendDeadline gives the client time for one more part. A body that is kept holds all its memory meanwhile.
+func (b *body) extendDeadline() {
+	timeout := abandonedAfter
+	if b.charge != nil {
+		timeout = partTimeout
+	}
+	_ = http.NewResponseController(b.w).SetWriteDeadline(time.Now().Add(timeout))
 }
 
 func (b *body) end() error {
@@ -115,8 +129,7 @@ func (b *body) end() error {
 			return err
 		}
 	}
-	// The last page may have been empty and slow, and net/http has yet to write the end.
-	_ = http.NewResponseController(b.w).SetWriteDeadline(time.Now().Add(partTimeout))
+	b.extendDeadline() // The last page may have been empty and slow, and net/http has yet to write the end.
 	return b.write(nil)
 }
 

@@ -49,6 +49,9 @@ func (b *Budget) Pool(name string, limits Limits) *Pool {
 // Used returns the bytes that the pool holds.
 func (p *Pool) Used() int64 { return p.used.Load() }
 
+// IsAwaited reports whether some request waits in Acquire.
+func (p *Pool) IsAwaited() bool { return p.waiting.Load() > 0 }
+
 // Add counts bytes whether they fit or not, or gives them back if negative. It returns what the pool holds then.
 // Work that learns its size as it goes calls Add and then Overdraws.
 func (p *Pool) Add(bytes int64) int64 {

@@ -50,6 +50,13 @@ func (c *Client) End() {
 	c.end()
 }
 
+// CutOff makes the write that is under way fail, if there is one. c may be nil.
+func (c *Client) CutOff() {
+	if c != nil {
+		c.cutIf(0)
+	}
+}
+
 // After calls release once the client has ended, or at once if c is nil.
 func (c *Client) After(release func()) {
 	if c == nil {
@@ -100,7 +107,7 @@ type Pool struct {
 type hold struct {
 	from    *memory.Pool
 	bytes   int64
-	clients map[*Client]bool
+	clients map[*Client]func() bool // each with what stops its Release at the end
 }
 
 // NewPool returns a Pool within some limits. An answer that is larger than limits.Most takes all of it.
@@ -121,9 +128,9 @@ func (p *Pool) TryHold(c *Client, answer any, bytes int64) bool {
 	switch {
 	case p.held[answer] != nil:
 	case p.capacity.TryAcquire(bytes):
-		p.held[answer] = &hold{p.capacity, bytes, map[*Client]bool{}}
+		p.held[answer] = &hold{p.capacity, bytes, map[*Client]func() bool{}}
 	case bytes <= p.size/16 && p.spare.TryAcquire(bytes):
-		p.held[answer] = &hold{p.spare, bytes, map[*Client]bool{}}
+		p.held[answer] = &hold{p.spare, bytes, map[*Client]func() bool{}}
 	default:
 		return false
 	}
@@ -144,7 +151,7 @@ func (p *Pool) Hold(ctx context.Context, c *Client, answer any, bytes int64) err
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.held[answer] == nil {
-		p.held[answer] = &hold{p.capacity, bytes, map[*Client]bool{}}
+		p.held[answer] = &hold{p.capacity, bytes, map[*Client]func() bool{}}
 	} else {
 		p.capacity.Release(bytes)
 	}
@@ -154,19 +161,25 @@ func (p *Pool) Hold(ctx context.Context, c *Client, answer any, bytes int64) err
 
 func (p *Pool) joinLocked(c *Client, answer any) {
 	h := p.held[answer]
-	if h.clients[c] {
+	if h.clients[c] == nil {
+		h.clients[c] = context.AfterFunc(c.sending, func() { p.Release(c, answer) })
+	}
+}
+
+// Release ends a client's hold before the client ends, as for one part of a long answer. It does nothing if there is none.
+func (p *Pool) Release(c *Client, answer any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h := p.held[answer]
+	if h == nil || h.clients[c] == nil {
 		return
 	}
-	h.clients[c] = true
-	c.After(func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		delete(h.clients, c)
-		if len(h.clients) == 0 {
-			delete(p.held, answer)
-			h.from.Release(h.bytes)
-		}
-	})
+	h.clients[c]()
+	delete(h.clients, c)
+	if len(h.clients) == 0 {
+		delete(p.held, answer)
+		h.from.Release(h.bytes)
+	}
 }
 
 func (p *Pool) cutStalled(ctx context.Context) {

@@ -165,7 +165,7 @@ func New(cfg Config) *Engine {
 		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
 		patterns:       compiler.New(cmp.Or(cfg.Cores, sched.Process()), cfg.Budget),
 		looks:          rate.NewLimiter(maxLooks, maxLooks),
-		large:          largeQueue{turns: sched.New(largeTurns), unsent: answerPool(cfg), brief: answerPool(cfg)},
+		large:          largeQueue{turns: sched.New(largeTurns), unsent: answerPool(cfg), brief: answerPool(cfg), pages: pagePool(cfg)},
 		running:        cfg.Budget.Pool("queries", memory.Limits{Sure: cfg.Memory / 16}),
 		widest:         math.MaxInt,
 		leastGain:      secondRoundCost,

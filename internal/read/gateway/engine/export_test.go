@@ -19,7 +19,7 @@ func (e *Engine) JoinOnShards() { e.leastGain = -1 << 62 }
 
 // Held returns the bytes, turns and places in queues that running queries hold.
 func (e *Engine) Held() []int64 {
-	held := []int64{e.running.Used(), int64(e.large.turns.PressureOf(sched.Fresh).Backlog), int64(e.large.turns.Running())}
+	held := []int64{e.running.Used() + e.large.pages.Used(), int64(e.large.turns.PressureOf(sched.Fresh).Backlog), int64(e.large.turns.Running())}
 	for range e.large.loads.Range {
 		held = append(held, 1)
 	}

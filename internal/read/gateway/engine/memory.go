@@ -68,11 +68,17 @@ type largeQueue struct {
 	turns  *sched.Cores // one for each slice that is being evaluated
 	unsent *outlet.Pool // large answers that are on their way to clients
 	brief  *outlet.Pool // and the smaller ones, which never wait for those
+	pages  *memory.Pool // of streams
 	loads  sync.Map     // from a cache.Key to a channel that is closed when its load ends
 }
 
 func answerPool(cfg Config) *outlet.Pool {
 	return outlet.NewPool(cfg.Budget, "answers", memory.Existing(cfg.Memory/8))
+}
+
+// pagePool is sure of the two pages that one stream needs at full speed.
+func pagePool(cfg Config) *memory.Pool {
+	return cfg.Budget.Pool("pages", memory.Limits{Most: cfg.Memory / 8, Sure: cfg.Memory / 64})
 }
 
 // holdAnswer counts an answer until its client has it. If clients are slow, it waits for room. A large one waits in a turn, and

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,7 +16,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
-	"harborline.example/tidemark/internal/memory/outlet"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/page"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -28,13 +28,13 @@ import (
 //
 // A node whose series exceed the requested size returns pivots instead: a sample of its label sets, each with the bytes that
 // it stands for. The gateway cuts the span at pivots, and reads the parts in order. A single series that is too large is
-// read in halves of time.
+// read in halves of time. streampump.go takes the pages to the client.
 
 const (
 	// maxPageBytes is enough to make a round's own cost small.
 	maxPageBytes = 16 << 20
-	// A stream holds the page that it sends, that page's encoding, and the next page with its decoded labels.
-	pagesHeld = 4
+	// pageCopies counts a page's decoded labels too.
+	pageCopies = 2
 	// A first round asks for this fraction of a page.
 	probesPerPage = 4
 	// allPivots are asked for from all nodes together.
@@ -43,11 +43,11 @@ const (
 
 var errPageTooLarge = fault.Limit("a page of the read is too large for this gateway's memory")
 
-// A Stream is a read of raw samples that goes to its client a page at a time.
+// A Stream is a read of raw samples that is fetched a page at a time.
 type Stream struct {
 	Lookup // no Limit; with no selector there are no series
 	Form   page.Form
-	// Send is called for each page, on the caller's goroutine. Each series comes once and whole. Their order is that of
+	// Send is called for each few series, on the caller's goroutine. Each series comes once and whole. Their order is that of
 	// their labels, or for page.Latest that of their names.
 	Send func([]page.Series) error
 }
@@ -59,52 +59,51 @@ func (e *Engine) Stream(ctx context.Context, s Stream) error {
 		return err
 	}
 	r := &streamRead{Stream: s, e: e, scope: scope, pageBytes: min(e.cfg.Memory/256, maxPageBytes)}
-	all := piece{start: max(s.Start, -maxTime), end: min(s.End, maxTime)}
+	r.Start = max(s.Start, -maxTime)
+	r.End = min(s.End, maxTime)
+	all := r.whole(page.Span{})
 	ticket, err := r.admit(ctx, all)
 	if err != nil {
 		return err
 	}
-	defer func() { ticket.Done(r.longestRound) }()
+	r.endTicket = sync.OnceFunc(func() { ticket.Done(r.longestRound) })
+	defer r.endTicket()
 	ticket.Rest()
 
-	// Most reads are small, and end with this round.
-	memory := account{e: e}
-	first, err := r.probe(ctx, all, memory.charge)
-	if err == nil {
-		err = r.hold(ctx, first)
-	}
-	memory.release()
+	first, spans, err := r.begin(ctx, all)
 	if err != nil {
 		return err
 	}
-	if first.pivots == nil {
-		return r.sendSorted(first.series)
+	if len(spans) == 0 && first.reserved == 0 {
+		r.endTicket()
+		return r.Send(first.series)
 	}
-	return r.sendPages(ctx, all, first)
+	return r.sendPages(ctx, first, spans)
 }
 
-// hold counts a stream's memory until the client has its answer. The streams of one client follow each other, so
-// those of one size share a hold.
-func (r *streamRead) hold(ctx context.Context, first finding) error {
-	client := outlet.Of(ctx)
-	isWhole := first.pivots == nil
-	if client == nil || (isWhole && first.bytes <= atOnceBytes) {
-		return nil
+// begin is the first round, with which most reads end. It returns their only page, which is not counted if it fits in a socket.
+// Of a larger read it returns the spans to fetch.
+func (r *streamRead) begin(ctx context.Context, all piece) (first *heldPage, spans []page.Span, _ error) {
+	memory := account{e: r.e}
+	defer memory.release()
+	found, err := r.probe(ctx, all, memory.charge)
+	if err != nil {
+		return nil, nil, err
 	}
-	pool, bytes := r.e.large.unsent, pagesHeld*r.pageBytes
-	if isWhole {
-		pool, bytes = r.e.large.brief, 2<<bits.Len64(uint64(first.bytes))
+	if found.pivots != nil {
+		if found.bytes > r.pageBytes/2 {
+			spans = all.span.Cut(r.Form, found.pivots, r.pageBytes/2)
+		}
+		if spans == nil {
+			spans = []page.Span{all.span}
+		}
+		return new(heldPage), spans, nil
 	}
-	key := struct {
-		client *outlet.Client
-		bytes  int64
-	}{client, bytes}
-	if pool.TryHold(client, key, bytes) {
-		return nil
+	first = &heldPage{series: r.sorted(found.series), spans: []page.Span{all.span}}
+	if found.bytes > atOnceBytes {
+		first.reserved, err = r.reservePage(ctx, found.bytes)
 	}
-	ctx, cancel := context.WithTimeout(ctx, sched.MaxTimeout)
-	defer cancel()
-	return pool.Hold(ctx, client, key, bytes)
+	return first, nil, err
 }
 
 // A streamRead is a Stream while it runs.
@@ -117,8 +116,12 @@ type streamRead struct {
 	pageBytes int64
 
 	longestRound time.Duration
-	pages        chan heldPage
+	endTicket    func() // may be called again
+	batches      chan streamBatch
 }
+
+// whole returns the piece that has all times of a span.
+func (r *streamRead) whole(span page.Span) piece { return piece{span, r.Start, r.End} }
 
 // A piece is the series of a span, from start to end.
 type piece struct {
@@ -131,11 +134,6 @@ type finding struct {
 	series []page.Series
 	pivots []page.Pivot
 	bytes  int64 // of all the series; with pivots, a guess
-}
-
-type heldPage struct {
-	series []page.Series
-	memory *account // of a series that is larger than a page, or nil
 }
 
 func (r *streamRead) admit(ctx context.Context, all piece) (sched.Ticket, error) {
@@ -257,98 +255,68 @@ func bytesOf(series []page.Series) (bytes int64) {
 	return bytes
 }
 
-func (r *streamRead) sendSorted(series []page.Series) error {
-	if r.Form == page.Latest {
-		fan.Sort(series, func(a, b page.Series) int { return page.CompareNames(a.Labels, b.Labels) })
-	} else {
-		fan.Sort(series, func(a, b page.Series) int { return labels.Compare(a.Labels, b.Labels) })
-	}
-	return r.Send(series)
+func (r *streamRead) sorted(series []page.Series) []page.Series {
+	fan.Sort(series, func(a, b page.Series) int { return r.Form.Compare(a.Labels, b.Labels) })
+	return series
 }
 
-// sendPages reads each page while the one before it is sent.
-func (r *streamRead) sendPages(ctx context.Context, all piece, first finding) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	r.pages = make(chan heldPage)
-	var readErr, panicked, sendErr error
-	go func() {
-		defer close(r.pages)
-		panicked = r.e.contain(func() {
-			if first.bytes <= r.pageBytes/2 {
-				readErr = r.read(ctx, all)
-			} else {
-				readErr = r.divide(ctx, all, first.pivots)
-			}
-		})
-	}()
-	for p := range r.pages {
-		if sendErr == nil {
-			sendErr = r.sendSorted(p.series)
-		}
-		if sendErr != nil {
-			cancel()
-		}
-		if p.memory != nil {
-			p.memory.release()
-		}
-	}
-	return cmp.Or(sendErr, readErr, panicked)
-}
-
-// read passes on the pages of a piece, in order.
-func (r *streamRead) read(ctx context.Context, p piece) error {
-	found, err := r.fetch(ctx, p)
-	if err != nil {
-		return err
-	}
-	if found.pivots != nil {
-		return r.divide(ctx, p, found.pivots)
-	}
-	return r.passOn(ctx, heldPage{series: found.series})
-}
-
-func (r *streamRead) passOn(ctx context.Context, p heldPage) error {
-	select {
-	case r.pages <- p:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// divide is read for a piece that is too large. Each part has fewer series, so the recursion ends.
-func (r *streamRead) divide(ctx context.Context, p piece, pivots []page.Pivot) error {
-	spans := p.span.Cut(r.Form, pivots, r.pageBytes/2)
-	if spans == nil {
-		return r.readLong(ctx, p, pivots[0].Labels)
-	}
-	for _, p.span = range spans {
-		if err := r.read(ctx, p); err != nil {
+// readPages passes on the pages of some spans, in order. Each part of a span that is cut has fewer series, so this ends.
+func (r *streamRead) readPages(ctx context.Context, spans []page.Span, pages chan<- heldPage) error {
+	var p heldPage
+	defer r.release(&p)
+	for len(spans) > 0 {
+		var err error
+		if p.reserved, err = r.reservePage(ctx, r.pageBytes); err != nil {
 			return err
 		}
+		parts, err := r.readPage(ctx, spans[0], &p)
+		if err != nil {
+			return err
+		}
+		if parts != nil {
+			r.release(&p)
+			spans = slices.Concat(parts, spans[1:])
+			continue
+		}
+		p.spans = spans
+		select {
+		case pages <- p:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		p = heldPage{}
+		spans = spans[1:]
 	}
 	return nil
 }
 
+// readPage fills p with the series of a span. If they are too many, it returns the span's parts.
+func (r *streamRead) readPage(ctx context.Context, span page.Span, p *heldPage) (parts []page.Span, _ error) {
+	found, err := r.fetch(ctx, r.whole(span))
+	if err != nil || found.pivots == nil {
+		p.series = r.sorted(found.series)
+		return nil, err
+	}
+	if parts = span.Cut(r.Form, found.pivots, r.pageBytes/2); parts != nil {
+		return parts, nil
+	}
+	p.long = &account{e: r.e}
+	p.series, err = r.readLong(ctx, r.whole(span), found.pivots[0].Labels, p.long)
+	return nil, err
+}
+
 // readLong reads the only series of a span in halves of time. It joins them, because Prometheus takes two frames for two series.
-func (r *streamRead) readLong(ctx context.Context, p piece, lset labels.Labels) (err error) {
-	memory := &account{e: r.e}
-	defer func() {
-		if err != nil {
-			memory.release()
-		}
-	}()
+func (r *streamRead) readLong(ctx context.Context, p piece, lset labels.Labels, memory *account) ([]page.Series, error) {
 	var parts [][]byte
 	for todo := []piece{p}; len(todo) > 0; { // the earliest is last
 		p, todo = todo[len(todo)-1], todo[:len(todo)-1]
 		found, err := r.fetch(ctx, p)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if found.pivots != nil {
 			if p.start == p.end || r.Form == page.Latest {
-				return errPageTooLarge
+				return nil, errPageTooLarge
 			}
 			middle := p.start + (p.end-p.start)/2
 			todo = append(todo, piece{p.span, middle + 1, p.end}, piece{p.span, p.start, middle})
@@ -360,15 +328,15 @@ func (r *streamRead) readLong(ctx context.Context, p piece, lset labels.Labels) 
 			parts = append(parts, s.Data)
 			err := memory.charge(3 * len(s.Data)) // in parts, joined and encoded
 			if fault.KindOf(err) == fault.KindLimit {
-				return fault.Limit("the series %s takes more than %d KiB; read a shorter range", lset, memory.limit()/3>>10)
+				return nil, fault.Limit("the series %s takes more than %d KiB; read a shorter range", lset, memory.limit()/3>>10)
 			}
 			if err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
 	if parts == nil {
-		return nil
+		return nil, nil
 	}
-	return r.passOn(ctx, heldPage{[]page.Series{{Labels: lset, Data: slices.Concat(parts...)}}, memory})
+	return []page.Series{{Labels: lset, Data: slices.Concat(parts...)}}, nil
 }
