@@ -68,4 +68,7 @@ The notes of rewrites and a pair's events were made small at the same time, and 
 | a sender that returns | never stored | | 89, stored in 22 s |
 | a sender that gets a replica's name | killed | | 90, and 400 for 94% of the requests |
 
-That backlog was bound by the cores, and the node that I watched refused no entry in its first 45 s. With the old sixteenth still in place a node wrote 60 checkpoints a second, in 30% of its time.
+Folders that 0.6.0 had left in a crash loop, after three kills of each node, started at 89 and took the rest of the late scrape. With a peer down for half of a backlog, the peak was 98, on that peer.
+**Folders that a new pair had left so started at 123.** Their acknowledged streams take 248 MB, and no checkpoint frees those.
+
+The first backlog was bound by the cores, and the node that I watched refused no entry in its first 45 s. With the old sixteenth still in place a node wrote 60 checkpoints a second, in 30% of its time.

@@ -33,6 +33,7 @@ type seriesLimit struct {
 	unchecked atomic.Int64 // the sum of reservation.unchecked
 	counted   atomic.Int64 // against the limit, at the last tick
 	cullEvery atomic.Int64 // how often to look for series that have ended, or 0 while they take little room
+	isCrowded atomic.Bool  // the node is within its limit, and ended series take it or a peer close to the ceiling
 	refusal   atomic.Pointer[refusal]
 	refused   prometheus.Counter
 	peers     fullPeers
@@ -100,7 +101,10 @@ func (l *seriesLimit) tick() {
 	l.mu.Unlock()
 	full := min(room.Resident, room.Most)
 	l.counted.Store(total.Counted)
-	switch ended := total.Resident - total.Counted; {
+	ended := total.Resident - total.Counted
+	isNearCeiling := total.Resident > room.Most-room.Counted/8*3 || l.peers.hasAny.Load()
+	l.isCrowded.Store(isNearCeiling && total.Counted <= room.Counted && ended > room.Counted/16)
+	switch {
 	case total.Resident <= full/8*5 || ended <= full/8:
 		l.cullEvery.Store(0)
 	case total.Resident <= full/8*7:

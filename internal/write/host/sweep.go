@@ -23,6 +23,8 @@ const (
 	// A shard that has grown by one series in grownShare, and by leastGrowth, may be in a rollout. Retiring any series takes a pass
 	// over all, so it waits for one in culledShare.
 	grownShare, leastGrowth, culledShare = 16, 1000, 32
+	// crowdedEvery is each turn of the upkeep loop.
+	crowdedEvery = time.Second / 2
 )
 
 // sweeper says when one shard's upkeep entries are due. Series, their owners and descriptions age by sweeps, so two must
@@ -44,6 +46,7 @@ type sweeper struct {
 
 	searchedAt time.Duration
 	waits      bool           // for the node's next wave
+	isCrowded  bool           // see seriesLimit.isCrowded
 	ended      []batch.Ending // what that search found
 	sizes      [3]int64       // the shard's live series at its last sweeps, the oldest first
 }
@@ -101,18 +104,27 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.D
 // search returns the series that should retire ahead of their time, which are those that two searches in a row find. A node that
 // is short of room searches every cullEvery. On any other that is 0, and series with stale markers only give way to new ones, as
 // in a rollout. Those of targets that are down stay, since their return would cost more than they do.
+// In a rollout on a crowded node they give way at once, or the new ones would hold their sender up for three scrapes.
 func (s *sweeper) search(sh *store.Shard, cullEvery, now time.Duration) (confirmed []batch.Ending) {
-	if s.waits || now-s.searchedAt < cmp.Or(cullEvery, store.EndedEvery) {
+	series := sh.SeriesCount()
+	hasGrown := series-slices.Min(s.sizes[:]) >= max(series/grownShare, leastGrowth)
+	every, isUrgent := cmp.Or(cullEvery, store.EndedEvery), s.isCrowded && hasGrown
+	if isUrgent {
+		every = crowdedEvery
+	}
+	if s.waits || now-s.searchedAt < every {
 		return nil
 	}
 	s.searchedAt = now
 	defer func() { s.endedBytes.Store(int64(cap(s.ended)) * int64(unsafe.Sizeof(batch.Ending{}))) }()
-	if cullEvery > 0 {
+	switch {
+	case isUrgent:
+		confirmed, s.ended = sh.EndedOrMarked(time.Now(), s.ended)
+		return confirmed
+	case cullEvery > 0:
 		confirmed, s.ended = sh.Ended(time.Now(), s.ended)
 		return confirmed
-	}
-	series := sh.Usage().Series
-	if series-slices.Min(s.sizes[:]) < max(series/grownShare, leastGrowth) {
+	case !hasGrown:
 		s.ended = nil
 		return nil
 	}
@@ -153,6 +165,7 @@ func (h *Host) sweep() {
 				s.sweeper.hurry(now, every)
 			}
 			s.sweeper.waits = wave == 0
+			s.sweeper.isCrowded = h.series.isCrowded.Load()
 			u := s.sweeper.due(sh, m.Floor, cullEvery, now, every, s.phase())
 			if u != nil {
 				u.Ended = u.Ended[:min(len(u.Ended), wave)] // The next search finds the rest again.

@@ -104,3 +104,55 @@ func TestSeriesWithStaleMarkersGiveWayOnlyToNewOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestOnACrowdedNodeARolloutsOldSeriesRetireAtOnce(t *testing.T) {
+	const pods, interval = 3000, time.Minute
+	stale := math.Float64frombits(value.StaleNaN)
+	for name, c := range map[string]struct {
+		isCrowded, isRollout bool
+		replicas, marking    []string
+		retires              bool
+	}{
+		"a rollout":                   {true, true, []string{""}, []string{""}, true},
+		"a rollout with room":         {false, true, []string{""}, []string{""}, false},
+		"a failed scrape":             {true, false, []string{""}, []string{""}, false},
+		"a pair's rollout":            {true, true, []string{"a", "b"}, []string{"a", "b"}, true},
+		"one replica's failed scrape": {true, true, []string{"a", "b"}, []string{"b"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				sh, began := storetest.New(t), time.Now()
+				scrape := func(replicas []string, from int, v float64) {
+					for _, replica := range replicas {
+						time.Sleep(time.Second)
+						sh.Write(func(b *batch.Builder) {
+							for pod := from; pod < from+pods; pod++ {
+								lset := labels.FromStrings("__name__", "m", "pod", strconv.Itoa(pod))
+								b.Float(b.Define(storetest.Sample{Labels: lset, Replica: replica}.Stream()), time.Now().UnixMilli(), v)
+							}
+						})
+					}
+				}
+				for range 2 {
+					scrape(c.replicas, 0, 1)
+					time.Sleep(interval)
+				}
+				s := sweeper{isCrowded: c.isCrowded}
+				s.noteSize(sh.Shard)
+				scrape(c.marking, 0, stale)
+				if c.isRollout {
+					scrape(c.replicas, pods, 1)
+				}
+				for range 3 {
+					time.Sleep(time.Second)
+					ended := s.search(sh.Shard, store.PackedEvery, time.Since(began))
+					sh.Entry((&batch.Upkeep{Floor: math.MinInt64, Ended: ended}).Append(nil))
+				}
+				for _, replica := range c.replicas {
+					old := storetest.Sample{Labels: labels.FromStrings("__name__", "m", "pod", "0"), Replica: replica}
+					require.Equal(t, !c.retires, sh.IsLive(old.Stream()), "replica %q", replica)
+				}
+			})
+		})
+	}
+}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/store"
 )
 
 func TestKnownALoadLetsARunawayPastTheLimit(t *testing.T) {
@@ -79,5 +81,36 @@ func TestKnownSeriesThatEndedJustBeforeARestartCountAgain(t *testing.T) {
 			broken = fmt.Errorf("%d series are refused for the sake of ended ones", refused)
 		}
 		knownbug.Open(t, "restart-forgets-markers", broken)
+	})
+}
+
+// The node has one metric in four shards, and all its series are replaced in one scrape.
+func TestKnownAWholeRolloutWithinTheLimitMeetsTheCeiling(t *testing.T) {
+	const perSeries = 100
+	withNode(t, func(t *testing.T, n *node) {
+		api, size := of("api", "x"), limit*8/10
+		m := Memory{Total: limit * perSeries * 100 / countedPercent}
+		measure := func() {
+			weight := int64(n.live())
+			m.Series = store.SeriesMemory{Weight: weight, Bytes: weight * perSeries}
+			m.LargestShard = m.Series.Bytes / 4
+			n.ledger.SetRoom(m.Room())
+		}
+		for range 5 {
+			require.Zero(t, n.scrape(api, 0, size))
+		}
+		waiting := 0
+		for from := 0; from < size; from += size / 8 {
+			measure()
+			n.end(api, from, from+size/8)
+			causes := n.write(request{src: api, from: size + from, to: size + from + size/8, times: ago(0)})
+			require.Zero(t, causes[batch.SeriesLimit])
+			waiting += causes[batch.Crowded]
+		}
+		var broken error
+		if waiting > 0 {
+			broken = fmt.Errorf("%d of %d new series must wait for old ones to retire", waiting, size)
+		}
+		knownbug.Open(t, "rollout-holds-whole-sender", broken)
 	})
 }
