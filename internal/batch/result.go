@@ -25,7 +25,8 @@ const (
 	// Standby answers a Legacy entry: another replica of a pair has the series at that time.
 	Standby
 	_
-	// Taken answers the exclusive Sender of a Legacy entry. It is also Found for a Mended EndFormer whose series has later samples.
+	// Taken answers the exclusive Sender of a Legacy entry. It is also Found for a Mended EndFormer whose series has later samples,
+	// and for an EndOtherVersions whose own series is on another shard.
 	Taken
 	// Alone answers a Legacy entry whose Sender is Replaying, and the first to offer a series.
 	Alone

@@ -254,7 +254,7 @@ func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 		return cmp.Or(addListed(&q.Drops, storedBytes, added.Drops...), addListed(&q.Blocked, storedBytes, added.Blocked...), promote(q, storedBytes))
 	})
 	reply := usage.Set{Quota: set.Quota, Promoted: set.Promoted.Last()}
-	if inForce := set.Quota.Or(t.all()[limit.Defaults]); inForce != set.Quota {
+	if inForce := set.Or(t.all()[limit.Defaults]); inForce != set.Quota {
 		reply.InForce = &inForce
 	}
 	return reply, err

@@ -257,8 +257,12 @@ func (c *claimant) endOtherVersions() (cause batch.Cause) {
 	began := time.Unix(0, c.claim.Start).UnixMilli()
 	for _, slot := range c.versions.others(c.sh, c.claim.Labels) {
 		if c.claim.Mended {
-			if cause = c.guessVersionsEnd(slot, began); cause == batch.Unchecked {
-				break
+			found := c.guessVersionsEnd(slot, began)
+			if found == batch.Unchecked {
+				return found
+			}
+			if cause != batch.Taken {
+				cause = found
 			}
 		} else if newest := c.sh.Newest(slot); newest < began {
 			c.end(slot, max(c.t-longestExport, newest+1))

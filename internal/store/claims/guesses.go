@@ -55,13 +55,29 @@ func (c *claimant) guessVersionsEnd(slot uint32, began int64) batch.Cause {
 	switch {
 	case times[0] > c.t+longestExport:
 		c.guessOwnEnd(slot)
-	case last >= c.t || len(c.standingGuesses(c.sh.Key(slot), last+1, c.t)) > 0:
+	case last >= c.t:
 	case last < began:
-		c.guessEnd(slot, c.firstExport(began, min(c.t, overdue)))
+		return c.guessEndAtFirstExport(slot, last, began, min(c.t, overdue))
+	case len(c.standingGuesses(c.sh.Key(slot), last+1, c.t)) > 0:
 	case overdue <= c.t && !c.sharedExport(last):
 		c.guessEnd(slot, overdue)
 	}
 	return batch.Found
+}
+
+// guessEndAtFirstExport ends a series whose last sample precedes the claim's process, where that process first exported, or else at
+// latest. It returns batch.Taken if only another shard can tell when that was, as with a sender that has no instance.
+func (c *claimant) guessEndAtFirstExport(slot uint32, last, began, latest int64) batch.Cause {
+	standing := c.standingGuesses(c.sh.Key(slot), last+1, c.t)
+	if len(standing) == 0 {
+		c.guessEnd(slot, c.firstExport(began, latest))
+	}
+	_, isHere := c.sh.Find(segment.KeyOf(c.claim.Labels))
+	isSettled := len(standing) > 0 && slices.Min(standing) != latest // A second try of this claim finds its own guess at latest.
+	if isHere || isSettled || last+lookback <= began {
+		return batch.Found
+	}
+	return batch.Taken
 }
 
 // sharedExport reports whether the claim's series was in the export that had another version's sample at t. With no start time,

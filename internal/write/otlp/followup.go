@@ -23,6 +23,7 @@ type followUp struct {
 	parts     []scrape // of failed scrapes that may have other parts
 	resumed   []item   // ups that follow a gap
 	overtaken []overtaken
+	parted    []newVersion
 
 	copies []item
 	ends   []seriesEnd
@@ -45,6 +46,7 @@ type seriesEnd struct {
 func (f *followUp) plan(a *appender, parts []scrape) {
 	f.parts = parts
 	found := a.req.Findings()
+	f.parted = a.newVersions(found.Parted)
 	for _, token := range found.Resumed {
 		if it := a.items[token]; it.isLocatedUp() {
 			f.resumed = append(f.resumed, it)
@@ -75,6 +77,9 @@ func (f *followUp) run(ctx context.Context) error {
 			return err
 		}
 		f.ends = append(f.ends, ends...)
+	}
+	if err := f.endParted(ctx, stored); err != nil {
+		return err
 	}
 	if err := f.endOvertaken(ctx, stored); err != nil {
 		return err

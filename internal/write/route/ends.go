@@ -98,6 +98,8 @@ type Findings struct {
 	Resumed []uint32
 	// Beside have a live series of another scope version.
 	Beside []uint32
+	// Parted are those of Beside whose other version is on another shard, which may have ended it too late.
+	Parted []uint32
 	// Overtaken have later samples under the labels that an earlier release gave them.
 	Overtaken map[uint32]labels.Labels
 	// Succeeded have later samples in a series that was given to EndSuccessor.
@@ -111,6 +113,9 @@ func (r *Request) noteFound(e *seriesEnd, cause batch.Cause) {
 	f := &r.claims.findings
 	if e.claim.Act == batch.EndOtherVersions {
 		f.Beside = append(f.Beside, e.token)
+		if cause == batch.Taken {
+			f.Parted = append(f.Parted, e.token)
+		}
 		return
 	}
 	if e.isSuccessor {
