@@ -131,6 +131,9 @@ func (r record) compareContent(o record) int {
 // Beyond that, equal labels and values are two events, such as two increments of a counter in one long trace.
 const twinReach = 300_000
 
+// earliestTwin returns the least time that a twin of a record at t can have.
+func earliestTwin(t int64) int64 { return max(t, math.MinInt64+twinReach) - twinReach }
+
 // isTwinOf reports whether two replicas have scraped one exemplar. If its target gives no time, each replica adds its own.
 func (r record) isTwinOf(o record) bool {
 	if r.replica() == 0 || o.replica() == 0 || r.replica() == o.replica() {

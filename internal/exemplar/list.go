@@ -146,15 +146,27 @@ func (l list) all(yield func(record) bool) {
 	}
 }
 
-// between copies the records from mint to maxt, both inclusive.
-func (l list) between(mint, maxt int64) Records {
-	all := slices.Concat(l...)
-	for len(all) > 0 && all.head().time() < mint {
-		all = all.tail()
+// between copies the records from mint to maxt, both inclusive, but for those that have an earlier twin in l.
+// A list has such twins if another record lay between them when the second came.
+func (l list) between(mint, maxt int64) (records Records) {
+	var earliest map[string]record // by content: the last of a replica's records that was no twin
+	for r := range l.all {
+		if r.time() > maxt {
+			break
+		}
+		if r.replica() != 0 && r.time() >= earliestTwin(mint) { // Copies differ in what else their chunks have.
+			content := string(r[valueAt:replicaAt]) + string(r.labels())
+			if first := earliest[content]; first != nil && first.isTwinOf(r) {
+				continue
+			}
+			if earliest == nil {
+				earliest = map[string]record{}
+			}
+			earliest[content] = r
+		}
+		if r.time() >= mint {
+			records = append(records, r...)
+		}
 	}
-	later := all
-	for len(later) > 0 && later.head().time() <= maxt {
-		later = later.tail()
-	}
-	return all[:len(all)-len(later)]
+	return records
 }

@@ -254,6 +254,7 @@ func (t *Table) Delete(selectors [][]*labels.Matcher, mint, maxt int64, picks fu
 }
 
 // Select visits the series that match any selector, with copies of their exemplars from mint to maxt, both inclusive.
+// Of twins it gives only the earliest.
 // Select takes the table's lock itself, and holds it only to copy pointers, so that a slow query holds up no write.
 func (t *Table) Select(lock sync.Locker, selectors [][]*labels.Matcher, mint, maxt int64) iter.Seq[Series] {
 	return func(yield func(Series) bool) {
@@ -263,7 +264,7 @@ func (t *Table) Select(lock sync.Locker, selectors [][]*labels.Matcher, mint, ma
 		var chunks list
 		for _, s := range matching(candidates, selectors) {
 			lock.Lock()
-			chunks = append(chunks[:0], s.list.around(mint, maxt)...)
+			chunks = append(chunks[:0], s.list.around(earliestTwin(mint), maxt)...)
 			lock.Unlock()
 			records := chunks.between(mint, maxt)
 			if len(records) > 0 && !yield(Series{Labels: s.labels, Records: records}) {

@@ -136,6 +136,28 @@ func TestAPairDoublesNothing(t *testing.T) {
 	}
 }
 
+// The target gives no times. b scrapes each exemplar so long after a that a has the next by then.
+func TestTwinsCountOnceWhateverLiesBetweenThem(t *testing.T) {
+	for _, lag := range []int64{17_000, 47_000, 290_000} {
+		var (
+			table Table
+			sent  []Series
+			want  []fact
+		)
+		for i := range int64(60) {
+			f := fact{"m", 15_000 * i, fmt.Sprint(i)}
+			want = append(want, f)
+			sent = append(sent, f.from("a"), fact{"m", 15_000*i + lag, fmt.Sprint(i)}.from("b"))
+		}
+		slices.SortFunc(sent, func(a, b Series) int { return a.Records.head().compare(b.Records.head()) })
+		for _, s := range sent {
+			table.Add(s)
+		}
+		require.Equal(t, want, facts(&table, 0, math.MaxInt64))
+		require.Equal(t, want[40:], facts(&table, 40*15_000, math.MaxInt64), "a twin before the range counts too")
+	}
+}
+
 // The target has given both times. Had it given none, these would be two scrapes of one exemplar.
 func TestKnownTwoEqualExemplarsOfAPairCountAsOne(t *testing.T) {
 	var table Table
