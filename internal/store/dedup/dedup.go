@@ -38,7 +38,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 18
+	Version = 19
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 

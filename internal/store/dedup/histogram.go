@@ -38,10 +38,14 @@ func (c *Chooser) markTorn() {
 	}
 }
 
+func (c *Chooser) hasOnlyWholeScrapes(rank int) bool {
+	differs := func(s series) bool { return !slices.Equal(s[rank].T, c.family[0][rank].T) }
+	return !slices.ContainsFunc(c.family[1:], differs)
+}
+
 // findTorn walks one replica's scrapes in all buckets at once, and adds the torn ones to c.torn.
 func (c *Chooser) findTorn(rank int) {
-	differs := func(s series) bool { return !slices.Equal(s[rank].T, c.family[0][rank].T) }
-	if !slices.ContainsFunc(c.family[1:], differs) {
+	if c.hasOnlyWholeScrapes(rank) {
 		return
 	}
 	c.times = c.times[:0]
@@ -148,9 +152,25 @@ func (c *Chooser) hasMoreBuckets(rank int, sc scrape, buckets []series) bool {
 		exists := other.isValue(last, window) || (other.has(last, window) && own.isValue(i-1, window))
 		if !found && !more && exists {
 			more = own.hasMissed(i, other, window) && otherHas() && !own.isMarkedBeside(i, sc.t, window)
+			more = more && !c.hasHole(other, rank, sc.t, window, buckets)
 		}
 	}
 	return more
+}
+
+// hasHole reports whether a replica's stream of one bucket has successes on both sides of t, and another bucket a success between those.
+// The stream's own gaps cannot tell such a hole from its interval.
+func (c *Chooser) hasHole(tr *track, rank int, t int64, window span, buckets []series) bool {
+	next := tr.after(t)
+	if !tr.is(next-1, success, window) || !tr.is(next, success, window) || tr.T[next-1] == t {
+		return false
+	}
+	return slices.ContainsFunc(buckets, func(s series) bool {
+		c.compared++
+		sibling := &s[rank]
+		i := sibling.after(tr.T[next-1])
+		return sibling.is(i, success, window) && sibling.T[i] < tr.T[next]
+	})
 }
 
 // isMarkedBeside reports whether a scrape at t, which the stream lacks just before sample i, has a stale marker within its Skew.

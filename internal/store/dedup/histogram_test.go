@@ -1,9 +1,12 @@
 package dedup
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/suite"
 )
 
 func TestBucketsWithTheirOwnTimesCostInProportionToTheirSamples(t *testing.T) {
@@ -34,5 +37,40 @@ func TestBucketsWithTheirOwnTimesCostInProportionToTheirSamples(t *testing.T) {
 			require.Equal(t, []Run{{To: len(family[bucket][0].T)}}, runs, name)
 		}
 		require.Less(t, c.compared, 10*replicas*samples, name)
+	}
+}
+
+// A deletion of one bucket's range, a drop rule or lost batches leave the same holes in both replicas.
+func TestABucketThatBothReplicasLackHidesNoOther(t *testing.T) {
+	const scrapes, interval = 50, 15_000
+	for seed := range uint64(suite.Size(300, 3000)) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		holes := map[int]bool{}
+		for range 1 + rng.IntN(4) {
+			first := 1 + rng.IntN(scrapes-2)
+			for k := range min(1+rng.IntN(1<<rng.IntN(6)), scrapes-1-first) {
+				holes[first+k] = true
+			}
+		}
+		family := [][]Stream{make([]Stream, 2), make([]Stream, 2), make([]Stream, 2)}
+		phase, jitter := rng.Int64N(interval), 1+rng.Int64N(2)*rng.Int64N(1500)
+		for k := range scrapes {
+			for rank := range int64(2) {
+				at := int64(k)*interval + rank*phase + rng.Int64N(jitter)
+				for bucket := range family {
+					if s := &family[bucket][rank]; bucket > 0 || !holes[k] {
+						s.T, s.V = append(s.T, at), append(s.V, float64(at))
+					}
+				}
+			}
+		}
+		var shown []int64
+		for _, run := range new(Chooser).Choose(family, false)[2] {
+			shown = append(shown, family[2][run.Stream].T[run.From:run.To]...)
+		}
+		require.InDelta(t, scrapes, len(shown), 1, "seed %d", seed)
+		for i := 1; i < len(shown); i++ {
+			require.LessOrEqual(t, shown[i]-shown[i-1], 3*interval/2+2*jitter, "seed %d at %d", seed, shown[i])
+		}
 	}
 }

@@ -69,9 +69,9 @@ func TestKnownManySparseReplicasCanShowAFalseReset(t *testing.T) {
 	}
 }
 
-// Eight replicas scrape a histogram every 200 ms. The leader's append to one bucket reveals an earlier stale marker in another.
+// Two replicas scrape a histogram every 200 ms. The leader's append to one bucket reveals earlier samples of another.
 func TestKnownASettledHistogramCanChangeAtASubSecondInterval(t *testing.T) {
-	isSettled, err := appendToSettled(t, 42877, false)
+	isSettled, err := appendToSettled(t, 268206, false)
 	require.True(t, isSettled)
 	knownbug.Open(t, "pair-many-replicas", err)
 }

@@ -69,6 +69,14 @@ func (c *Chooser) steadyLead(rank int) (Lead, bool) {
 		}
 		lead.HiddenFrom = max(lead.HiddenFrom, from)
 	}
+	for better := range rank {
+		if c.hasOnlyWholeScrapes(better) {
+			continue
+		}
+		for _, s := range c.family { // A worse stream's next sample may end a hole, which decides whether a scrape in it is torn.
+			lead.HiddenFrom = max(lead.HiddenFrom, s[better:better+1].clock(allTimes())+histogramReach+1)
+		}
+	}
 	return lead, lead.HiddenFrom >= since
 }
 

@@ -297,7 +297,7 @@ func TestASettledFamilyShowsItsLeadersAppendsAndNoOthers(t *testing.T) {
 
 // Three replicas write a histogram, and the first gives its buckets different timestamps.
 func TestAStandbysAppendLeavesASettledHistogramAlone(t *testing.T) {
-	for _, seed := range []uint64{53725, 75347} {
+	for _, seed := range []uint64{2122, 42877, 53725, 75347, 76285} {
 		_, err := appendToSettled(t, seed, false)
 		require.NoError(t, err)
 	}

@@ -3,6 +3,7 @@ package pairs
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -268,7 +269,10 @@ func (st *State) Read(r *wire.Reader, live Live, streams iter.Seq[uint32]) {
 			r.Failf("a choice for slot %d, which can have none", c.slot)
 			return
 		}
-		if c.turns.Last().Replica == turn.Unknown { // as after a change of dedup.Version
+		if newest := live.At(c.slot).Newest; c.turns.At(newest) == turn.Unknown { // as after a change of dedup.Version
+			c.turns = c.turns.Replace(newest, math.MaxInt64, turn.Always(turn.Unknown))
+		}
+		if c.turns.Last().Replica == turn.Unknown {
 			if !c.settled {
 				unsettled = append(unsettled, c)
 			}

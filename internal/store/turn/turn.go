@@ -192,7 +192,7 @@ func (l List) Append(dst []byte) []byte {
 	return dst
 }
 
-// Read decodes what Append wrote. What another version of the function chose is Unknown.
+// Read decodes what Append wrote. What another version of the function may have chosen differently is Unknown.
 func Read(r *wire.Reader) List {
 	version := r.Uvarint()
 	l := Always(Replica(r.Uvarint()))
@@ -203,8 +203,23 @@ func Read(r *wire.Reader) List {
 		}
 		l = append(l, t)
 	}
-	if version != dedup.Version || r.Err() != nil {
-		return Always(Unknown)
+	switch {
+	case r.Err() == nil && version == dedup.Version:
+		return l
+	case r.Err() == nil && version == eagerlyTearing:
+		return l.forgetChanges()
+	}
+	return Always(Unknown)
+}
+
+// eagerlyTearing is the version of release 0.6.0. It took some more scrapes of histograms for torn, and each of those ended a turn.
+const eagerlyTearing = 18
+
+// forgetChanges returns l with Unknown wherever a change of turn can have a bearing.
+func (l List) forgetChanges() List {
+	for _, t := range l[1:] {
+		from := max(t.From, math.MinInt64+dedup.Reach) - dedup.Reach
+		l = l.Replace(from, min(t.From, math.MaxInt64-dedup.Reach)+dedup.Reach, Always(Unknown))
 	}
 	return l
 }
