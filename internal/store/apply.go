@@ -70,7 +70,7 @@ func (sh *Shard) applyDecoded(x *scratch, pos cluster.Position, entry []byte, re
 	sh.keepSlotsOf(b)
 	sh.news.add(sh.history.Last.Index, pos, b.News)
 	sh.history.Add(pos)
-	sh.arrivals.now = time.Now().UnixMilli()
+	sh.arrivals.now = sh.Now().UnixMilli()
 	sh.expireTails(sh.arrivals.now)
 	if !b.Legacy && sh.legacy.MayHold() {
 		sh.endLegacyPairs()

@@ -56,7 +56,7 @@ func (a *arrivals) forget(slot uint32) {
 
 // ForgetArrivals says that the entries so far were not news, as when they are read from the log again.
 func (sh *Shard) ForgetArrivals() {
-	now := time.Now()
+	now := sh.Now()
 	sh.mu.Lock()
 	sh.arrivals.heard = nil
 	sh.arrivals.since = now.UnixMilli()

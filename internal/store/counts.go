@@ -17,7 +17,7 @@ import (
 // a standing, and every count is the sum of its series' standings. An entry recounts the series that it begins, ends or brings
 // back. Silence comes with no entry, so Review looks for that in the background.
 //
-// Standings depend on this machine's clock, and are no part of the shard's state.
+// Standings depend on the time at which this copy looked, and are no part of the shard's state.
 
 // standing is the set of counts that a series is in.
 type standing uint8
@@ -387,7 +387,7 @@ func (sh *Shard) EndReplay() {
 	}
 	counter := sh.counts.counter
 	sh.counts.paused = false
-	sh.arrivals = arrivals{since: time.Now().UnixMilli()}
+	sh.arrivals = arrivals{since: sh.Now().UnixMilli()}
 	sh.counts.setCounter(nil) // The checkpoint's series are no births to it.
 	sh.countBorn(0, sh.counts.savedBirths)
 	sh.counts.setCounter(counter)
@@ -396,7 +396,7 @@ func (sh *Shard) EndReplay() {
 
 // countBorn counts the series whose numbers among the shard's births are in [first, last].
 func (sh *Shard) countBorn(first, last uint64) {
-	now := time.Now()
+	now := sh.Now()
 	for slot, s := range sh.live.all {
 		if birth := sh.live.birthAt(slot); first <= birth && birth <= last && !s.is(aStream) {
 			sh.touch(slot)

@@ -174,7 +174,7 @@ func decodeSamples(b *batch.Batch, entry []byte) bool {
 func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before int64, old evidence.Request) {
 	before = sh.horizonTime.Load()
 	if keep := sh.store.tier.LocalRetention(); keep > 0 {
-		before = max(before, time.Now().Add(min(keep/16, time.Minute)-keep).UnixMilli())
+		before = max(before, sh.Now().Add(min(keep/16, time.Minute)-keep).UnixMilli())
 	}
 	type writer struct {
 		ref   batch.Ref

@@ -64,6 +64,8 @@ type Options struct {
 	Budget        *memory.Budget
 	// Level returns the cluster's feature level, which decides the formats that are written. By default it is level.Newest.
 	Level func() level.Level
+	// Now returns the cluster's time, with which the times of samples are compared. By default it is time.Now.
+	Now func() time.Time
 	// Waiting, if set, is called when a read begins to wait for the bucket, and done when it goes on.
 	Waiting func() (done func())
 	// SyncDir stands in for wire.SyncDir where the folders of shards are opened and dropped. It is for tests.
@@ -81,6 +83,7 @@ type Store struct {
 	syncDir  func(string) error
 	spare    func() int64
 	level    func() level.Level
+	now      func() time.Time
 	merging  atomic.Int64  // bytes of the files that are being merged
 	expired  atomic.Bool   // see HasExpired
 	mapped   *atomic.Int64 // see MappedBytes
@@ -114,6 +117,12 @@ type Store struct {
 	imports   map[cluster.ShardID]bool // in progress
 }
 
+// Now is Options.Now.
+func (s *Store) Now() time.Time { return s.now() }
+
+// Now is Options.Now.
+func (sh *Shard) Now() time.Time { return sh.store.now() }
+
 // Open uses dir, creating it if need be. It opens no shard.
 func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{
@@ -136,6 +145,10 @@ func Open(dir string, opts Options) (*Store, error) {
 	s.level = opts.Level
 	if s.level == nil {
 		s.level = func() level.Level { return level.Newest }
+	}
+	s.now = opts.Now
+	if s.now == nil {
+		s.now = time.Now
 	}
 	if opts.SyncDir != nil {
 		s.syncDir = opts.SyncDir
@@ -233,7 +246,7 @@ func (s *Store) newShard(id cluster.ShardID) *Shard {
 	sh.exemplarKeeper = exemplars.NewKeeper(&sh.exemplars, &sh.moves.State)
 	sh.mover = moves.NewMover(&sh.moves, shardForMoves{slotView{sh}})
 	sh.chooser = pairs.NewChooser(&sh.replicas, &shardForPairs{liveForPairs{&sh.state}, sh}, sh.mu.RLocker(), &sh.floor)
-	sh.arrivals.since = time.Now().UnixMilli()
+	sh.arrivals.since = s.now().UnixMilli()
 	sh.mu.shard = sh
 	sh.mu.publish()
 	return sh

@@ -85,7 +85,7 @@ func (d *tailDemand) tails(frozen *head.Frozen) *head.Tails {
 // keepTails follows the end of a checkpoint. The caller holds mu.
 func (sh *Shard) keepTails(ts *head.Tails) {
 	sh.arena.SetTails(ts)
-	sh.tailsUntil = time.Now().UnixMilli() + tailSpan
+	sh.tailsUntil = sh.Now().UnixMilli() + tailSpan
 }
 
 // expireTails drops them once the current generation holds such windows by itself. The caller holds mu.

@@ -54,6 +54,17 @@ type Clock struct {
 	shows time.Time
 }
 
+// Set returns a Clock that shows a time at the local time now.
+func Set(now, shows time.Time) Clock { return Clock{now, shows.Round(0)} }
+
+// Correct returns own, which is what the machine's clock shows at the local time now, or c's time if own is wrong.
+func (c Clock) Correct(now, own time.Time) time.Time {
+	if shows := c.At(now); own.Sub(shows).Abs() >= leastError {
+		return shows
+	}
+	return own
+}
+
 // IsAgreed reports whether half of the vote has ever shown about its time, and less than that another.
 func (c Clock) IsAgreed() bool { return !c.at.IsZero() }
 

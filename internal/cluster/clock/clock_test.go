@@ -224,19 +224,34 @@ func TestThePresentIsInDoubtUnlessSendersBearTheNodesOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		gateway, mostNodes, senders time.Duration
 		inDoubt                     bool
+		allNodes                    bool // the third node is as wrong as the others
 	}{
-		"all are right, with no writes":      {senders: noWrites},
-		"all are right, behind a backlog":    {senders: -time.Hour},
-		"the gateway drifts, with no writes": {gateway: 30 * time.Second, senders: noWrites},
-		"the gateway is behind":              {gateway: -time.Hour, senders: -20 * time.Second},
-		"the gateway is ahead":               {gateway: time.Hour},
-		"most nodes are behind":              {mostNodes: -time.Hour, inDoubt: true},
-		"most nodes are ahead":               {mostNodes: time.Hour, inDoubt: true},
-		"most nodes are off, with no writes": {mostNodes: time.Hour, senders: noWrites, inDoubt: true},
+		"all are right, with no writes":               {senders: noWrites},
+		"all are right, behind a backlog":             {senders: -time.Hour},
+		"the gateway drifts, with no writes":          {gateway: 30 * time.Second, senders: noWrites},
+		"the gateway is behind":                       {gateway: -time.Hour, senders: -20 * time.Second},
+		"the gateway is ahead":                        {gateway: time.Hour},
+		"the gateway is days ahead, with no writes":   {gateway: 72 * time.Hour, senders: noWrites},
+		"the gateway is days behind, with no writes":  {gateway: -72 * time.Hour, senders: noWrites},
+		"the gateway is ahead of a backlog":           {gateway: time.Hour, senders: -time.Hour},
+		"the gateway and a sender are a little ahead": {gateway: 45 * time.Second, senders: 2 * time.Second},
+		"the gateway is a little behind":              {gateway: -25 * time.Second, senders: -5 * time.Second},
+		"a backlog passes the gateway's time":         {gateway: -time.Hour, senders: -time.Hour, inDoubt: true},
+		"most nodes are a little behind":              {mostNodes: -12 * time.Second, senders: -7 * time.Second},
+		"most nodes are a little ahead":               {mostNodes: 35 * time.Second, senders: -3 * time.Second},
+		"all nodes are a little behind":               {mostNodes: -55 * time.Second, allNodes: true},
+		"all nodes are far behind":                    {mostNodes: -time.Hour, allNodes: true, inDoubt: true},
+		"most nodes drift, with no writes":            {mostNodes: -30 * time.Second, senders: noWrites, inDoubt: true},
+		"most nodes are behind":                       {mostNodes: -time.Hour, inDoubt: true},
+		"most nodes are ahead":                        {mostNodes: time.Hour, inDoubt: true},
+		"most nodes are off, with no writes":          {mostNodes: time.Hour, senders: noWrites, inDoubt: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				off := []time.Duration{c.mostNodes, c.mostNodes, 0}
+				if c.allNodes {
+					off[2] = c.mostNodes
+				}
 				own := func() time.Time { return time.Now().Add(c.gateway) }
 				k := &clock.Keeper{Guess: own, Ask: func(context.Context, bool) []clock.Reading {
 					return fleet{0, 3, 1}.readings(rand.New(rand.NewPCG(1, 2)), func(machine int) time.Time { return time.Now().Add(off[machine]) })
@@ -246,13 +261,13 @@ func TestThePresentIsInDoubtUnlessSendersBearTheNodesOut(t *testing.T) {
 				if c.senders == noWrites {
 					senders = time.Time{}
 				}
-				err := k.CheckPresent(own, func() time.Time { return senders })
+				present, err := k.Present(own, func() time.Time { return senders })
 				if c.inDoubt {
 					require.Equal(t, fault.KindRefused, fault.KindOf(err))
 					return
 				}
 				require.NoError(t, err)
-				require.WithinDuration(t, time.Now(), k.Correct(own), time.Second)
+				require.WithinDuration(t, time.Now(), present, time.Second)
 			})
 		})
 	}

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -23,8 +22,11 @@ type Keeper struct {
 	Guess func() time.Time
 	// Ask returns the readings of a random Panel, or of all nodes.
 	Ask func(ctx context.Context, all bool) []Reading
+	// Machine is MachineOf this process's address.
+	Machine string
 
-	clock    atomic.Pointer[Clock] // nil until it is agreed
+	heard    atomic.Pointer[hearing] // the last, or nil
+	clock    atomic.Pointer[Clock]   // nil until it is agreed
 	asking   singleflight.Group
 	ownError atomic.Int64 // by how much Correct last found the machine's clock ahead
 }
@@ -67,18 +69,6 @@ func (k *Keeper) Correct(own func() time.Time) time.Time {
 	return k.Now()
 }
 
-// CheckPresent fails if the machine's clock is over a minute from the nodes', unless the senders' timestamps bear the nodes out.
-// The vote cannot tell one wrong gateway from most nodes being wrong alike, and `up == 0` would be empty at the wrong time.
-func (k *Keeper) CheckPresent(own, senders func() time.Time) error {
-	agreed := k.Correct(own)
-	apart := own().Sub(agreed).Abs()
-	if apart <= agreesWithin || senders().Sub(agreed).Abs() <= agreesWithin {
-		return nil
-	}
-	return fault.Refused("this gateway's clock and most nodes' are %v apart, and no recent write shows that the nodes are right; "+
-		"set the clocks right, or give the query a time", apart.Round(time.Second))
-}
-
 // IsAgreed is that of the present Clock.
 func (k *Keeper) IsAgreed() bool { return k.clock.Load() != nil }
 
@@ -94,13 +84,25 @@ func (k *Keeper) follow(ctx context.Context) {
 	var c Clock
 	if last := k.clock.Load(); last != nil {
 		c = *last
-		readings := k.Ask(ctx, false)
+		readings := k.hear(ctx, false)
 		if now := time.Now(); c.Follow(now, now, readings).At(now).Equal(c.At(now)) {
 			return
 		}
 	}
-	readings := k.Ask(ctx, true)
+	readings := k.hear(ctx, true)
 	if c = c.Follow(time.Now(), k.Guess(), readings); c.IsAgreed() {
 		k.clock.Store(&c)
 	}
+}
+
+// A hearing is the nodes' readings at a local time.
+type hearing struct {
+	at       time.Time
+	readings []Reading
+}
+
+func (k *Keeper) hear(ctx context.Context, all bool) []Reading {
+	readings := k.Ask(ctx, all)
+	k.heard.Store(&hearing{time.Now(), readings})
+	return readings
 }

@@ -222,6 +222,8 @@ type BeatReply struct {
 	Admitted bool `json:"admitted,omitempty"`
 	// Skew is how far the nodes' clocks are ahead of the member's, or 0 if they about agree.
 	Skew time.Duration `json:"skew,omitempty"`
+	// SkewUnknown means that too few nodes have told this leader their time yet.
+	SkewUnknown bool `json:"skew_unknown,omitempty"`
 	// Newest, if set, is a plan version that no member has gone beyond.
 	Newest *uint64     `json:"newest,omitempty"`
 	Fetch  bool        `json:"fetch,omitempty"` // the map is too large for this lane

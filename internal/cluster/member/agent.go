@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/clock"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
@@ -102,6 +103,7 @@ type Agent struct {
 	hinted, fetching, fetchingPlan, showing atomic.Bool
 	packer                                  feed.Packer
 	skew                                    atomic.Int64
+	told                                    atomic.Pointer[clock.Clock] // the nodes' time, by the last reply of a leader
 
 	witnesses, circle []cluster.ID // of the saved map; only the saving goroutine uses them
 
@@ -130,6 +132,16 @@ type Agent struct {
 
 // Skew returns how far the nodes' clocks are ahead of this member's, as a leader last said. It is 0 if they about agree.
 func (a *Agent) Skew() time.Duration { return time.Duration(a.skew.Load()) }
+
+// Now returns the cluster's time. That is the machine's, unless it is far from the nodes' time, as a leader last told it.
+// So a step of the machine's clock does not move it, even before the next heartbeat or while no controller leads.
+func (a *Agent) Now() time.Time {
+	own := a.cfg.Now()
+	if told := a.told.Load(); told != nil {
+		return told.Correct(time.Now(), own)
+	}
+	return own
+}
 
 // Start loads what the disk has and returns at once.
 func Start(cfg Config) (*Agent, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/clock"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
@@ -141,6 +142,7 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 		b.SavedMap = saved.Map.Version
 	}
 	b.Joined, b.Diverged, b.Forked, b.Clock = a.joined, a.diverged, a.forked, a.cfg.Now().UnixMilli()
+	clockRead := time.Now()
 	a.mu.Unlock()
 	b.Fences = a.Map().Fenced()
 	b.Member.FolderLevel = a.cfg.Level.Folder()
@@ -153,6 +155,9 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 		a.heed(h, to, b, reply, update)
 		if reply.Admitted {
 			a.listing.Store(a.listing.Load().renewed(sent, time.Now()))
+		}
+		if reply.Admitted && !reply.SkewUnknown {
+			a.told.Store(new(clock.Set(clockRead, time.UnixMilli(b.Clock).Add(reply.Skew))))
 		}
 		if reply.Admitted && !reply.Fetch && !b.Fetching && !h.resting {
 			a.noteConfirmed(sent)

@@ -18,10 +18,11 @@ import (
 const readingTimeout = time.Second
 
 // newClock returns the time by which rules run and tenants' samples are hidden. It needs no controller.
-func newClock(agent *member.Agent, pool *rpc.Pool) *clock.Keeper {
+func newClock(address string, agent *member.Agent, pool *rpc.Pool) *clock.Keeper {
 	return &clock.Keeper{
-		Guess: func() time.Time { return time.Now().Add(agent.Skew()) },
-		Ask:   func(ctx context.Context, all bool) []clock.Reading { return readClocks(ctx, agent.Map(), pool, all) },
+		Machine: clock.MachineOf(address),
+		Guess:   func() time.Time { return time.Now().Add(agent.Skew()) },
+		Ask:     func(ctx context.Context, all bool) []clock.Reading { return readClocks(ctx, agent.Map(), pool, all) },
 	}
 }
 

@@ -60,8 +60,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
-	present := newClock(agent, p.Pool)
-	now := func() time.Time { return present.Correct(time.Now) }
+	present := newClock(p.Self.Address, agent, p.Pool)
 	limits := newQuotas(p, agent, shards, present)
 	reads, readers := loadReads(p), usage.NewReaders()
 	backlog := sched.NewBacklog(sched.Process().Count())
@@ -71,6 +70,14 @@ func Run(ctx context.Context, cfg Config) error {
 		DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
 	limits.writer = writer
+	now := func() time.Time {
+		t, _ := present.Present(time.Now, writer.SendersNow) // Queries also call checkNow.
+		return t
+	}
+	checkNow := func() error {
+		_, err := present.Present(time.Now, writer.SendersNow)
+		return err
+	}
 	p.Defer(writer.Close)
 	writer.Register(p.Server)
 
@@ -99,7 +106,6 @@ func Run(ctx context.Context, cfg Config) error {
 	inService := reach.newReadiness(ctx, writer, known)
 	var leases loadLeases // set before the handler serves
 	confirm := func(ctx context.Context, holder string) error { return leases.confirm(ctx, holder) }
-	checkNow := func() error { return present.CheckPresent(time.Now, writer.SendersNow) }
 	handler := p.API(api.Config{
 		Now: now, CheckNow: checkNow, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: blocking, Ready: inService.ready,
 		Retention: limits.retentionOf, Syntax: syntax, WriteLimit: writeLimit,

@@ -88,7 +88,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
 	effort := newEffortMeter(time.Now(), processCPU())
 	keeper := summary.New(summary.Config{
-		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, Upkeep: budget.Upkeep, BackfillLimit: cfg.BackfillLimit, OnWork: effort.keep,
+		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, Upkeep: budget.Upkeep, BackfillLimit: cfg.BackfillLimit, OnWork: effort.keep, Now: agent.Now,
 		Spare:   func() int64 { return summaryBudget(cfg.Memory, shards.HeldMemory()) - budget.Bytes },
 		Process: p.Budget, SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
 		Logger: p.Logger, Registerer: p.Registry,
@@ -161,7 +161,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxOffloadBytes: p.Memory / 4, MaxMappings: maxMappings(),
 		MaxIndexBytes: p.Memory / 2, Budget: p.Budget,
-		MaxMergeBytes: p.Memory / 16, Level: func() level.Level { return levelOf(agent.Map()) },
+		MaxMergeBytes: p.Memory / 16, Level: func() level.Level { return levelOf(agent.Map()) }, Now: agent.Now,
 		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache, Waiting: sched.Process().Lend,
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})

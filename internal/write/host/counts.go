@@ -59,7 +59,7 @@ func (c *shardCounter) count(changes []store.Change, late []store.Late) {
 	l := c.limit
 	l.mu.Lock()
 	defer l.unlock()
-	now := time.Now()
+	now := l.now()
 	if len(changes) > 0 {
 		l.releaseLocked(c.applying.Load(), now)
 	}

@@ -192,6 +192,7 @@ func Start(cfg Config) (*Host, error) {
 	h.ballast.path = cfg.BallastFile
 	h.checkpointLog.Interval = checkpointRetry
 	h.ledger = ledgerFile{path: cfg.LedgerFile, log: cfg.Logger}
+	h.series.now = cfg.Store.Now
 	h.series.ledger = quota.Restore(cfg.MaxSeries, h.ledger.load())
 	h.series.setRoom(quota.FixedRoom(cfg.MaxSeries))
 	h.relief.wanted = make(chan struct{}, 1)

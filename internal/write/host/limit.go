@@ -25,9 +25,10 @@ const (
 
 // seriesLimit keeps new series that do not fit out of the log. Only a primary consults it, so replicas cannot disagree.
 type seriesLimit struct {
-	max   atomic.Int64 // the ledger's Room.Counted, or 0 for none
-	ample atomic.Int64 // the resident weight up to which entries go to the log undecoded
-	meter *memoryMeter // nil if the limit is fixed
+	max   atomic.Int64     // the ledger's Room.Counted, or 0 for none
+	ample atomic.Int64     // the resident weight up to which entries go to the log undecoded
+	meter *memoryMeter     // nil if the limit is fixed
+	now   func() time.Time // the cluster's time
 
 	resident  atomic.Int64 // of the ledger, for readers without mu
 	unchecked atomic.Int64 // the sum of reservation.unchecked
@@ -84,7 +85,7 @@ func (l *seriesLimit) release(r *reservation) {
 	}
 	l.mu.Lock()
 	defer l.unlock()
-	l.releaseLocked(r, time.Now())
+	l.releaseLocked(r, l.now())
 }
 
 func (l *seriesLimit) releaseLocked(r *reservation, now time.Time) {
@@ -116,7 +117,7 @@ func (l *seriesLimit) tick() {
 
 // review takes all of the node's shards.
 func (l *seriesLimit) review(shards []*store.Shard, workers int) {
-	inParallel(len(shards), workers, func(i int) { shards[i].Review(time.Now()) })
+	inParallel(len(shards), workers, func(i int) { shards[i].Review(l.now()) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ledger.EndReview()
@@ -126,7 +127,7 @@ func (l *seriesLimit) review(shards []*store.Shard, workers int) {
 func (l *seriesLimit) save() []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.ledger.Save(time.Now())
+	return l.ledger.Save(l.now())
 }
 
 func (l *seriesLimit) fullness() quota.Fullness {
@@ -138,13 +139,13 @@ func (l *seriesLimit) fullness() quota.Fullness {
 func (l *seriesLimit) tell() []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.ledger.Tell(time.Now())
+	return l.ledger.Tell(l.now())
 }
 
 func (l *seriesLimit) hear(message []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.ledger.Hear(message, time.Now())
+	return l.ledger.Hear(message, l.now())
 }
 
 // vet returns a checked entry as it may be logged, and if anything was cut from it, how. The caller must release the reservation.
@@ -223,7 +224,7 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []newcomer, spans []ba
 		asks[k] = quota.Ask{Group: store.GroupOf(lset), Weight: store.Weight(lset), Span: spans[n.index], Need: n.need, Backups: backups}
 	}
 	l.mu.Lock()
-	now := time.Now()
+	now := l.now()
 	causes, admitted := l.ledger.Admit(asks, now)
 	l.unlock()
 
@@ -252,7 +253,7 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []newcomer, spans []ba
 // trouble says what has been refused lately, or returns "".
 func (l *seriesLimit) trouble() string {
 	r := l.refusal.Load()
-	if r == nil || time.Since(r.at) > refusalShown {
+	if r == nil || l.now().Sub(r.at) > refusalShown {
 		return ""
 	}
 	return fmt.Sprintf("it is at its limit of %d series, and refuses new ones of metric %.200q from job %.200q", l.max.Load(), r.metric, r.job)

@@ -29,7 +29,7 @@ import (
 
 // limitOf returns the limit of a node that has one shard, and that shard's counter.
 func limitOf(most int64, sh *store.Shard) (*seriesLimit, *shardCounter) {
-	l := &seriesLimit{ledger: quota.New(most), refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"})}
+	l := &seriesLimit{now: time.Now, ledger: quota.New(most), refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"})}
 	l.setRoom(quota.FixedRoom(most))
 	c := &shardCounter{limit: l}
 	c.replace(nil, sh)

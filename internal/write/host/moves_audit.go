@@ -51,7 +51,7 @@ func (h *Host) startAudit(move *widen.Move) *audit {
 	a := &audit{cancel: cancel, rounds: make(chan struct{}), ended: make(chan struct{})}
 	h.running.Go(func() {
 		defer close(a.ended)
-		req := countRequest{Metric: move.To.Metric, From: h.cfg.Control.Map().Floor + auditMargin.Milliseconds(), Until: time.Now().UnixMilli()}
+		req := countRequest{Metric: move.To.Metric, From: h.cfg.Control.Map().Floor + auditMargin.Milliseconds(), Until: h.cfg.Store.Now().UnixMilli()}
 		a.err = h.compareCounts(ctx, move, req, a.rounds)
 	})
 	return a

@@ -35,7 +35,7 @@ func TestALoadLeavesATenthOfTheSeriesLimitToSenders(t *testing.T) {
 	require.NoError(t, err)
 
 	fits := func(counted int64, target *storetest.Shard) bool {
-		l := seriesLimit{}
+		l := seriesLimit{now: time.Now}
 		l.max.Store(1000)
 		l.counted.Store(counted)
 		return l.fitsLoad(target.Shard, loads[0])

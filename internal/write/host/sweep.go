@@ -119,16 +119,16 @@ func (s *sweeper) search(sh *store.Shard, cullEvery, now time.Duration) (confirm
 	defer func() { s.endedBytes.Store(int64(cap(s.ended)) * int64(unsafe.Sizeof(batch.Ending{}))) }()
 	switch {
 	case isUrgent:
-		confirmed, s.ended = sh.EndedOrMarked(time.Now(), s.ended)
+		confirmed, s.ended = sh.EndedOrMarked(sh.Now(), s.ended)
 		return confirmed
 	case cullEvery > 0:
-		confirmed, s.ended = sh.Ended(time.Now(), s.ended)
+		confirmed, s.ended = sh.Ended(sh.Now(), s.ended)
 		return confirmed
 	case !hasGrown:
 		s.ended = nil
 		return nil
 	}
-	confirmed, s.ended = sh.Marked(time.Now(), s.ended)
+	confirmed, s.ended = sh.Marked(sh.Now(), s.ended)
 	if int64(len(confirmed)) < series/culledShare {
 		return nil
 	}

@@ -38,6 +38,7 @@ func (l *Leader) Answer(now time.Time, b controlapi.Beat) (controlapi.BeatReply,
 	s.news = false
 	reply := controlapi.BeatReply{Leads: true, WantFull: !s.reports.unbroken, Forked: s.forked, Admitted: l.serves(s), Wanted: l.wanted(s)}
 	reply.Skew = l.nodesClock.skew(s.clock, s.heard)
+	reply.SkewUnknown = !l.nodesClock.IsAgreed()
 	if reply.Admitted && l.hearing.sure {
 		reply.Newest = new(l.state.Plan().Version)
 	}
