@@ -31,28 +31,47 @@ type Size struct {
 	// Memory is what its series take of Capacity.MaxMemory, and Checkpoint what a checkpoint of them takes for a while.
 	Memory     int64 `json:"memory,omitempty"`
 	Checkpoint int64 `json:"checkpoint,omitempty"`
+	// A node keeps the text of a label once for all its shards. Text is the part of Memory for that which this shard was the first to have,
+	// and AllText what Text would be on a node with no other shard.
+	Text    int64 `json:"text,omitempty"`
+	AllText int64 `json:"all_text,omitempty"`
 	// Series counts as the series limit does. It stands for Memory in 0.6.0.
 	Series int64 `json:"series,omitempty"`
 }
 
-// Plus returns the size of two shards, whose checkpoints take turns.
-func (s Size) Plus(other Size) Size {
-	return Size{Bytes: s.Bytes + other.Bytes, Memory: s.Memory + other.Memory, Checkpoint: max(s.Checkpoint, other.Checkpoint)}
+// join applies f to each part of two sizes, but for Series.
+func (s Size) join(other Size, f func(a, b int64) int64) Size {
+	return Size{
+		Bytes: f(s.Bytes, other.Bytes), Memory: f(s.Memory, other.Memory), Checkpoint: f(s.Checkpoint, other.Checkpoint),
+		Text: f(s.Text, other.Text), AllText: f(s.AllText, other.AllText),
+	}
 }
 
 // Grown returns the size of one shard that has gained more.
-func (s Size) Grown(more Size) Size {
-	return Size{Bytes: s.Bytes + more.Bytes, Memory: s.Memory + more.Memory, Checkpoint: s.Checkpoint + more.Checkpoint}
+func (s Size) Grown(more Size) Size { return s.join(more, func(a, b int64) int64 { return a + b }) }
+
+// Plus returns the size of two shards, whose checkpoints take turns.
+func (s Size) Plus(other Size) Size {
+	sum := s.Grown(other)
+	sum.Checkpoint = max(s.Checkpoint, other.Checkpoint)
+	return sum
 }
 
 // Max returns the larger of each part of two sizes.
-func (s Size) Max(other Size) Size {
-	return Size{Bytes: max(s.Bytes, other.Bytes), Memory: max(s.Memory, other.Memory), Checkpoint: max(s.Checkpoint, other.Checkpoint)}
-}
+func (s Size) Max(other Size) Size { return s.join(other, func(a, b int64) int64 { return max(a, b) }) }
 
 // Beyond returns what a copy that has reached other has yet to take.
 func (s Size) Beyond(other Size) Size {
-	return Size{Bytes: max(s.Bytes-other.Bytes, 0), Memory: max(s.Memory-other.Memory, 0), Checkpoint: s.Checkpoint}
+	rest := s.join(other, func(a, b int64) int64 { return max(a-b, 0) })
+	rest.Checkpoint = s.Checkpoint
+	return rest
+}
+
+// WithText returns the size of a copy that is the first on its node to have so much text.
+func (s Size) WithText(text int64) Size {
+	s.Memory += text - s.Text
+	s.Text = text
+	return s
 }
 
 // Growth is what one metric's move brings to its targets.

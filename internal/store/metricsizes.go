@@ -26,6 +26,12 @@ func (sh *Shard) LiveOf(metric string) int {
 	return len(sh.live.slotsOf(metric))
 }
 
+// AllTextBytes returns about what SeriesMemory.TextBytes would be on a node that has no other shard.
+func (sh *Shard) AllTextBytes() (bytes int64) {
+	sh.reading(func() { bytes = int64(sh.live.pool.AllPairBytes()) })
+	return bytes
+}
+
 // ShareOf returns about what part of SeriesMemory is a metric's. It goes by some of its series: their labels' weight, and their streams.
 func (sh *Shard) ShareOf(metric string) float64 {
 	const tried = 1024

@@ -18,12 +18,15 @@ const (
 type weighed struct {
 	*world
 	memory []int64 // by shard
-	isOld  bool    // the nodes are of 0.6.0
+	// texts has the bytes of some labels by the shards that use them. On each node the first of those to arrive brings them.
+	texts   map[[2]int]int64
+	bringer map[cluster.ID]map[[2]int]int
+	isOld   bool // the nodes are of 0.6.0
 }
 
 func newWeighed(t *testing.T, nodes int) *weighed {
 	w := newWorld(t, 1, small, nodes, 0)
-	return &weighed{world: w, memory: make([]int64, len(w.m.Shards))}
+	return &weighed{world: w, memory: make([]int64, len(w.m.Shards)), texts: map[[2]int]int64{}, bringer: map[cluster.ID]map[[2]int]int{}}
 }
 
 // fillTeam spreads a share of the limit over some of a node's shards.
@@ -47,9 +50,10 @@ func (w *weighed) reportOf(id cluster.ID) (_ cluster.Capacity, percent int64) {
 			size := cluster.Size{Series: w.r.Loads[s]}
 			if !w.isOld {
 				size.Memory, size.Checkpoint = w.memory[s], w.memory[s]
+				size = w.withTexts(id, s, size)
 			}
 			c.Shards[cluster.ShardID(s)] = size
-			bytes += w.memory[s]
+			bytes += w.memory[s] + size.Text
 			series += w.r.Loads[s]
 			largest = max(largest, w.memory[s])
 		}
@@ -63,6 +67,44 @@ func (w *weighed) reportOf(id cluster.ID) (_ cluster.Capacity, percent int64) {
 		c.MaxCheckpoint = nodeMemory/100*65 - limit/3*4
 	}
 	return c.InBytes(), 100 * bytes / limit
+}
+
+func (w *weighed) withTexts(id cluster.ID, s int, size cluster.Size) cluster.Size {
+	if w.bringer[id] == nil {
+		w.bringer[id] = map[[2]int]int{}
+	}
+	for users, bytes := range w.texts {
+		if !slices.Contains(users[:], s) {
+			continue
+		}
+		if _, has := w.bringer[id][users]; !has {
+			w.bringer[id][users] = s
+		}
+		if w.bringer[id][users] == s {
+			size = size.WithText(size.Text + bytes)
+		}
+		size.AllText += bytes
+	}
+	return size
+}
+
+// shareTexts gives a node's team pairs of small shards, which together take a share of the limit for their labels. On that team
+// the second of each pair has brought them.
+func (w *weighed) shareTexts(id cluster.ID, pairs int, percent int64) {
+	var shards []int
+	for s := range w.m.Shards {
+		if slices.Contains(w.m.Shards[s].Replicas, id) {
+			shards = append(shards, s)
+		}
+	}
+	w.fillTeam(id, len(shards), 8, 100)
+	for i := range pairs {
+		users := [2]int{shards[i], shards[len(shards)-1-i]}
+		w.texts[users] = nodeLimit / 100 * percent / int64(pairs)
+		for _, holder := range w.m.Shards[users[1]].Replicas {
+			w.withTexts(holder, users[1], cluster.Size{})
+		}
+	}
 }
 
 // run lets every copy arrive a few rounds after it is promised, and fails if one overfills its node. It returns how many shards lack a copy.
@@ -150,4 +192,26 @@ func TestShardsAndMetricsThatMoveDoNotCountOnTheSameRoom(t *testing.T) {
 	Next(w.m, w.r) // which promises the copies
 	require.False(t, RoomOf(w.m, w.r.Capacities, nil).Allows(target, cell, cluster.SafePercent))
 	require.Zero(t, w.run())
+}
+
+func TestACopyNeedsRoomForTheLabelsThatAnotherShardHasBrought(t *testing.T) {
+	w := newWeighed(t, 6)
+	w.r.Filling = true
+	lost := w.outsiderOf("n0000")
+	w.fillTeam("n0000", 4, 60, 100)
+	w.shareTexts(lost, 4, 72)
+	w.lose(lost)
+	require.Positive(t, w.run())
+}
+
+func TestAnEmptyNodeTakesWhatItsEqualHeldWhicheverShardBringsTheLabels(t *testing.T) {
+	for _, pairs := range []int{1, 4} {
+		w := newWeighed(t, 3)
+		w.shareTexts("n0000", pairs, 72)
+		w.add(1)
+		w.lose("n0001")
+		w.run()
+		require.Zero(t, w.run(), "%d pairs", pairs)
+		require.Zero(t, Shortage(w.m, w.r))
+	}
 }

@@ -6,7 +6,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// The invariant: a node is given a copy only if hasRoom allows it, and claim then counts the copy at once. hasRoom counts all
+// The invariant: a node is given a copy only if hasRoom allows it, and promise then counts the copy at once. hasRoom counts all
 // that the node holds or has been promised, and gives no credit for a copy that has yet to be deleted. So no order in which
 // moves end or are called off takes a node past its share.
 //
@@ -44,7 +44,7 @@ func (n *node) hasRoom(size cluster.Size, percent int64) bool {
 func (n *node) hasMemory(size cluster.Size, percent int64) bool {
 	then := n.memory
 	then.limit = n.report.MaxMemoryWith(max(n.checkpoint, size.Checkpoint))
-	return then.allows(then.reserved+size.Memory, percent)
+	return then.allows(then.reserved+n.comingText+size.Memory, percent)
 }
 
 func (n *node) hasDisk(size cluster.Size, percent int64) bool {
@@ -74,9 +74,9 @@ func (n *node) markLeaving(size cluster.Size) {
 	n.memory.leaving += size.Memory
 }
 
-// welcomes reports whether a node is a good place for a further copy, and not only a possible one.
-func (f *fleet) welcomes(n *node, size cluster.Size) bool {
-	return n.open() && n.hasRoom(size, cluster.SafePercent) && !f.crowded(n)
+// welcomes reports whether a node is a good place for a further copy, and not only a possible one. others is as in arriving.
+func (f *fleet) welcomes(n *node, l lot, others []*node) bool {
+	return n.open() && f.fits(n, l.shards[0], f.arriving(l, n, others), cluster.SafePercent) && !f.crowded(n)
 }
 
 // arriving returns what a lot's move brings to n and its disk, if some other nodes are in the new team too.
@@ -115,25 +115,38 @@ func (f *fleet) measure(reports map[cluster.ID]cluster.Capacity) {
 		}
 	}
 	for s := range f.m.Shards {
+		f.sizes[s] = f.sizeOf(s)
 		f.countPromised(s, reports)
 	}
 }
 
-// countHeld counts a copy that a node has. The largest copy that is up and in sync gives the shard's size.
+// countHeld counts a copy that a node has.
 func (f *fleet) countHeld(n *node, s int, size cluster.Size) {
 	if s >= len(f.placed) { // the node's map is newer
 		return
 	}
 	n.disk.limit += size.Bytes
-	f.countCopy(n, s, size)
-	if !n.down && f.m.Shards[s].View.Has(n.id) {
-		f.sizes[s] = f.sizes[s].Max(size)
-	}
+	n.claim(size)
+	f.markIfLeaving(n, s, size)
 }
 
-// countCopy claims some or all of a copy of shard s, which may be on its way out.
-func (f *fleet) countCopy(n *node, s int, size cluster.Size) {
-	n.claim(size)
+// sizeOf returns that of the largest copy that is up and in sync, with their mean Text.
+func (f *fleet) sizeOf(s int) (size cluster.Size) {
+	var text, copies int64
+	for _, id := range f.m.Shards[s].View.InSync {
+		if n := f.byID[id]; n != nil && !n.down {
+			if held, holds := n.report.Shards[cluster.ShardID(s)]; holds {
+				size = size.Max(held.WithText(0))
+				text += held.Text
+				copies++
+			}
+		}
+	}
+	return size.WithText(text / max(copies, 1))
+}
+
+// markIfLeaving takes some or all of a copy of shard s that has been claimed, and may be on its way out.
+func (f *fleet) markIfLeaving(n *node, s int, size cluster.Size) {
 	if !slices.Contains(f.placed[s], n) && !slices.Contains(f.m.Shards[s].Readers, n.id) {
 		n.markLeaving(size)
 	}
@@ -151,7 +164,9 @@ func (f *fleet) countPromised(s int, reports map[cluster.ID]cluster.Capacity) {
 	count := func(id cluster.ID) {
 		held, holds := reports[id].Shards[cluster.ShardID(s)]
 		if n := f.byID[id]; n != nil && (!holds || !sh.View.Has(id)) {
-			f.countCopy(n, s, size.Beyond(held))
+			rest := f.sizeOn(n, s, size.WithText(0).Beyond(held.WithText(0)))
+			n.promise(rest)
+			f.markIfLeaving(n, s, rest.WithText(0))
 		}
 	}
 	holders := sh.Holders()

@@ -69,7 +69,7 @@ func (f *fleet) rate(l lot, nodes []*node, isNew bool) choice {
 		switch {
 		case slices.Contains(f.placed[s], n):
 			c.load -= l.weight
-		case !f.welcomes(n, f.arriving(l, n, nodes[:i])):
+		case !f.welcomes(n, l, nodes[:i]):
 			return choice{}
 		default:
 			c.copies++
@@ -106,7 +106,7 @@ func (f *fleet) fill(l lot, keep []*node) []*node {
 		var best *node
 		for _, n := range f.nodes {
 			lighter := best == nil || n.load+n.kin < best.load+best.kin
-			if !lighter || inZone(nodes, n.zone) >= l.perZone || !f.welcomes(n, l.size) {
+			if !lighter || inZone(nodes, n.zone) >= l.perZone || !f.welcomes(n, l, nil) {
 				continue
 			}
 			if !slices.Contains(nodes, n) && !slices.Contains(holders, n) {

@@ -33,8 +33,10 @@ type node struct {
 	measured   bool // it has reported its capacity
 	report     cluster.Capacity
 	memory     budget
-	checkpoint int64   // the largest of the shards that it holds or has been promised
-	disk       *budget // shared by the nodes of one file system
+	checkpoint int64           // the largest of the shards that it holds or has been promised
+	comingText int64           // see promise
+	lacks      map[*node]int64 // see lacksOf
+	disk       *budget         // shared by the nodes of one file system
 
 	load   int64
 	heat   int64             // its part of its shards' Reports.Heat
@@ -300,7 +302,7 @@ func (f *fleet) move(l lot, to []*node) {
 	from := f.placed[l.shards[0]]
 	for _, n := range to {
 		if !slices.Contains(from, n) {
-			n.claim(l.size)
+			n.promise(f.sizeOn(n, l.shards[0], l.size))
 		}
 	}
 	for _, n := range from {

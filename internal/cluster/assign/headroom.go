@@ -121,6 +121,7 @@ func (f *fleet) endMoves() {
 			b.used -= b.leaving
 			b.leaving = 0
 		}
+		n.comingText = 0
 	}
 }
 

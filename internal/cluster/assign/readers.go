@@ -263,7 +263,7 @@ func (h *heat) relieve(n *node) {
 		h.renew(s)
 		countMove(more, nil)
 		for _, reader := range copies {
-			reader.claim(h.sizes[s])
+			reader.promise(h.sizeOn(reader, s, h.sizes[s]))
 		}
 		return
 	}
@@ -300,7 +300,8 @@ func (h *heat) coolest(s int, hot *node) []*node {
 		zoneSize[n.zone]++
 	}
 	able := slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool {
-		roomy := n.hasRoom(h.sizes[s], cluster.SafePercent) && n.hasMemory(h.sizes[s], roomyBelow)
+		size := h.sizeOn(n, s, h.sizes[s])
+		roomy := n.hasRoom(size, cluster.SafePercent) && n.hasMemory(size, roomyBelow)
 		return !roomy || slices.Contains(h.placed[s], n) || h.busy(n) || h.r.Efforts[n.id].Behind
 	})
 	byKey(able, func(n *node) int64 { return h.cpu[n] + zoneCPU[n.zone]/zoneSize[n.zone] })

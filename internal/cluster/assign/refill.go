@@ -22,7 +22,7 @@ func Refill(m *cluster.Map, capacities map[cluster.ID]cluster.Capacity, shards [
 			if team == nil {
 				return false
 			}
-			team[slot].claim(f.sizes[id])
+			team[slot].promise(f.sizeOn(team[slot], int(id), f.sizes[id]))
 			f.place(int(id), team)
 		}
 		*s = cluster.Shard{Replicas: f.ids(team), Warm: f.ids(team[:min(warmCopies, len(team))]), View: s.View}

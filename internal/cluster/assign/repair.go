@@ -143,7 +143,7 @@ func (f *fleet) replacing(l lot, old *node, percent int64) []*node {
 		if n.staying && (!n.open() || !n.measured) && !slices.Contains(team, n) {
 			mayOpen = mayOpen || inZone(others, n.zone) < f.perZone
 		}
-		if !n.open() || !n.hasRoom(l.size, percent) || !f.mayReplace(team, others, old, n) {
+		if !n.open() || !f.fits(n, l.shards[0], l.size, percent) || !f.mayReplace(team, others, old, n) {
 			continue
 		}
 		rank := [3]int64{0, int64(max(inZone(others, n.zone)+1-f.perZone, 0)), n.load + f.newPeersCost(n, others)}

@@ -83,7 +83,8 @@ func (w wideningReporter) serveCensus(server *rpc.Server) {
 			}
 			census := counter.Census()
 			census.Bytes = bytes
-			census.Memory = int64(shard.ShareOf(req.Metric) * float64(host.SizeInMemory(shard.SeriesMemory()).Memory))
+			size := host.SizeOf(shard)
+			census.Memory = int64(shard.ShareOf(req.Metric) * float64(size.WithText(size.AllText).Memory))
 			total = total.Plus(census)
 		}
 		return total, nil, ctx.Err()

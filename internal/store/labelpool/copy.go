@@ -79,6 +79,7 @@ func (r *Renewal) Finish(p *Pool, live int) {
 		r.next.pairs = p.pairs
 		r.next.token = p.token
 		r.next.brought = p.brought
+		r.next.borrowed = p.borrowed
 		r.next.told.added = p.told.added - p.told.freed // The Dictionary has counted the sets that stay.
 	}
 	r.next.Added = live

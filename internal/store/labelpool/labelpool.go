@@ -27,6 +27,7 @@ type Pool struct {
 
 	dictionary *Dictionary
 	brought    int // bytes of the dictionary
+	borrowed   borrowed
 	told       struct{ added, freed int }
 	variants   table
 	// recent has the offset, plus 1, of the last pair in each position. Series mostly come target by target.
@@ -52,7 +53,9 @@ func (p *Pool) SetLive(sets int) {
 }
 
 // Bytes returns the pool's memory, with that of the pairs which it was the first to put in the Dictionary.
-func (p *Pool) Bytes() int { return cap(p.Sets) + 4*len(p.variants.slots) + p.brought }
+func (p *Pool) Bytes() int {
+	return cap(p.Sets) + 4*len(p.variants.slots) + p.borrowed.memory() + p.brought
+}
 
 // PairBytes returns the part of Bytes that is in the Dictionary.
 func (p *Pool) PairBytes() int { return p.brought }
@@ -128,6 +131,7 @@ func (p *Pool) intern(item []byte, isCopy bool) int {
 	}
 	at, size := p.dictionary.intern(item, isCopy)
 	p.brought += size
+	p.borrowed.note(at, len(item)+slotBytes, size > 0)
 	if at>>chunkBits >= len(p.pairs) {
 		p.pairs = *p.dictionary.chunks.Load()
 		p.token = p.dictionary.token

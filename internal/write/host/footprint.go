@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
 )
 
 // unknownFree is reported for a file system that gives no size. It is more than any node holds.
@@ -31,10 +32,7 @@ func (h *Host) measureFootprint() {
 	for _, s := range h.slots.all() {
 		var size cluster.Size
 		if sh := s.held.Load(); sh != nil {
-			usage := sh.Usage()
-			size = SizeInMemory(sh.SeriesMemory())
-			size.Bytes = usage.Bytes + usage.Unflushed
-			size.Series = usage.Weight
+			size = SizeOf(sh)
 		}
 		size.Bytes += s.arriving.Load()
 		if size != (cluster.Size{}) {
@@ -53,6 +51,17 @@ func (h *Host) measureFootprint() {
 	if deletedFilesMatter(c, h.cfg.Store.MappedBytes()) {
 		h.unmapFiles(unmapEvery)
 	}
+}
+
+// SizeOf returns what a shard takes of this node.
+func SizeOf(sh *store.Shard) cluster.Size {
+	usage, series := sh.Usage(), sh.SeriesMemory()
+	size := SizeInMemory(series)
+	size.Bytes = usage.Bytes + usage.Unflushed
+	size.Series = usage.Weight
+	size.Text = (1 + textCopies) * series.TextBytes
+	size.AllText = max((1+textCopies)*sh.AllTextBytes(), size.Text)
+	return size
 }
 
 // deletedFilesMatter reports whether files that are mapped, but are no shard's, take over a hundredth of the disk. After merges or moves
