@@ -83,7 +83,7 @@ func (im *Import) fetchState(b shardfile.Blob, peer Peer) ([]byte, state, error)
 	if wire.Checksum(packed.Bytes()) != b.Checksum {
 		return nil, state{}, fmt.Errorf("%w: the state fails its checksum", ErrCorrupt)
 	}
-	st, err := im.store.unpackState(packed.Bytes())
+	st, err := im.store.previewState(packed.Bytes())
 	return packed.Bytes(), st, asDamage(err)
 }
 

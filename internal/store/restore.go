@@ -66,7 +66,7 @@ func (im *Import) restore(ctx context.Context, inv *remote.Inventory, from objec
 	if err != nil {
 		return err
 	}
-	st, err := im.store.unpackState(packed)
+	st, err := im.store.previewState(packed)
 	if err != nil {
 		return err
 	}

@@ -129,6 +129,15 @@ func appendRawFrame(dst, data []byte) []byte {
 
 // unpackState undoes compress. No bytes stand for the empty log.
 func (s *Store) unpackState(packed []byte) (state, error) {
+	return s.unpackStateInto(packed, s.dictionaries.Current())
+}
+
+// previewState is unpackState for a state that no shard will have. In the node's dictionary its labels would count for nobody.
+func (s *Store) previewState(packed []byte) (state, error) {
+	return s.unpackStateInto(packed, labelpool.NewDictionary())
+}
+
+func (s *Store) unpackStateInto(packed []byte, d *labelpool.Dictionary) (state, error) {
 	if len(packed) == 0 {
 		return s.emptyState(), nil
 	}
@@ -136,7 +145,7 @@ func (s *Store) unpackState(packed []byte) (state, error) {
 	if err != nil {
 		return state{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return decodeState(data, s.dictionaries.Current())
+	return decodeState(data, d)
 }
 
 // inflateState decompresses a state, but for stateRewrites. That section may be several times as large as all the others.

@@ -38,3 +38,13 @@ func (b *borrowed) memory() int {
 
 // AllPairBytes returns about what PairBytes would be in a Dictionary of the pool's own.
 func (p *Pool) AllPairBytes() int { return p.brought + p.borrowed.bytes }
+
+// inherit counts unowned bytes as brought, up to those that the pool has borrowed.
+func (p *Pool) inherit() {
+	unowned := p.dictionary.unowned.Load()
+	bytes := min(unowned, int64(p.borrowed.bytes))
+	if bytes > 0 && p.dictionary.unowned.CompareAndSwap(unowned, unowned-bytes) {
+		p.brought += int(bytes)
+		p.borrowed.bytes -= int(bytes)
+	}
+}

@@ -24,6 +24,8 @@ type Dictionary struct {
 	size, settled atomic.Int64 // bytes: all, and those that were copied here or came to a node's first before any set was freed
 	replaces      bool         // an earlier one
 	joined, freed atomic.Int64 // sets of labels, as far as their pools have told
+
+	unowned atomic.Int64 // bytes that closed pools have brought, and no other counts yet
 }
 
 // A token lives as long as a Dictionary's pairs do, since each Text of them has it. The runtime would pack a smaller one with other objects.

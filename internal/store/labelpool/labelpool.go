@@ -40,7 +40,7 @@ func New(d *Dictionary) Pool { return Pool{dictionary: d} }
 // Uses reports whether the pool's pairs are in d.
 func (p *Pool) Uses(d *Dictionary) bool { return p.dictionary == d }
 
-// SetLive tells the Dictionary how many of the pool's sets are still in use.
+// SetLive tells the Dictionary how many of the pool's sets are still in use. If some are, it takes over what it may have borrowed from closed pools.
 func (p *Pool) SetLive(sets int) {
 	if p.dictionary == nil {
 		return
@@ -50,6 +50,18 @@ func (p *Pool) SetLive(sets int) {
 	p.dictionary.freed.Add(int64(freed - p.told.freed))
 	p.told.added = p.Added
 	p.told.freed = freed
+	if sets > 0 {
+		p.inherit()
+	}
+}
+
+// Close leaves the pairs that the pool has brought to those that use them too.
+func (p *Pool) Close() {
+	p.SetLive(0)
+	if p.dictionary != nil {
+		p.dictionary.unowned.Add(int64(p.brought))
+	}
+	p.brought = 0
 }
 
 // Bytes returns the pool's memory, with that of the pairs which it was the first to put in the Dictionary.
