@@ -22,8 +22,8 @@ A metric's part of its shard is still an estimate, by its labels' weight and its
 
 **Its checkpoint.** A shard of over about an eighth of the memory lowers the limit. A node reports from what size on, and a copy must fit the limit that it leaves.
 
-**Text that it shares.** A node keeps a label once, and counts it for the shard that had it first. Of two metrics with the same long labels, one shard was ten times as large as the other, and which depended on the node.
-With plain bytes, a spare for nodes at 76% stopped four shards short: it had the text already, and the shards that "owned" it no longer fitted. In the model, the reverse order overfills a node.
+**Text that it shares.** A node keeps a label once, and counts it for the shard that had it first. Of two metrics with the same long labels, one shard is several times as large as the other, and which depends on the node.
+With plain bytes, a spare for nodes at 76% stopped four shards short. The model shows both errors: a shard that "owns" text does not fit a node that has it already, and one that owns none overfills a node that lacks it.
 
 | option | why not, or why |
 |---|---|

@@ -3,7 +3,7 @@ package assign
 import "harborline.example/tidemark/internal/cluster"
 
 // Shards share the text of their labels, so what a copy takes depends on what its node has already. Of a histogram's _sum and _count
-// with long labels, the first to arrive takes ten times as much as the second. A copy therefore needs room for all its text, or else
+// with long labels, the first to arrive takes several times as much as the second. A copy therefore needs room for all its text, or else
 // for all the text of a holder that the node may lack, if that is less.
 //
 // A dry run cannot wait to see how much less it took. It goes by fleet.sizes, which have the mean of the holders' Text.
