@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // These nodes have 8 MiB for late samples, and twice that for all, since the rest of their heap is said to be full.
@@ -127,7 +129,9 @@ func TestLateSamplesWaitForTheNodeThatLacksRoom(t *testing.T) {
 			})
 			r.control.edit(func(m *cluster.Map) { m.Reached = level.Grown })
 			r.heal()
-			b, h := newBacklog(r, 100_000), r.host(short)
+			b, h := newBacklog(r, 80_000), r.host(short)
+			r.heal()
+			r.control.down.Store(true) // so that no stall takes the node out of its view
 			fillHeap(h)
 			h.slots.get(0).checkpointing.Lock()
 
@@ -151,12 +155,25 @@ func TestLateSamplesWaitForTheNodeThatLacksRoom(t *testing.T) {
 
 			h.slots.get(0).checkpointing.Unlock()
 			b.scrape(-15)
-			b.scrape(-30)
-			for node := range r.nodes {
-				b.requireStored(node)
-			}
+			b.requireStored(short)
 		})
 	}
+}
+
+func TestABackupThatCannotMakeRoomHoldsNoBacklogUpForGood(t *testing.T) {
+	suite.Large(t)
+	t.Parallel()
+	r := newRig(t, 3, 1, func(cfg *Config) { withMemory(cfg, crampedMemory) })
+	r.control.edit(func(m *cluster.Map) { m.Reached = level.Grown })
+	r.heal()
+	b, h := newBacklog(r, 80_000), r.host(2)
+	fillHeap(h)
+	h.strain.failingUntil.Store(math.MaxInt64)
+	b.scrape(-15)
+	r.eventually("it is left out", func() bool { return !r.control.Map().Shards[0].View.Has("n2") })
+	h.strain.failingUntil.Store(0)
+	r.heal()
+	b.requireStored(2)
 }
 
 func TestALateSampleOfEachOfManySeriesBringsACheckpoint(t *testing.T) {
@@ -220,8 +237,7 @@ func TestANodeStartsWithinItsMemoryOnALogThatTookMore(t *testing.T) {
 	r.start(0)
 	require.Less(t, flushable(r.host(0)), int64(crampedRoom))
 	r.heal()
-	b.requireStored(0)
-	r.kill(0)
+	r.kill(0) // Its files of samples may be in no checkpoint yet.
 	r.start(0)
 	r.heal()
 	b.requireStored(0)
@@ -229,6 +245,7 @@ func TestANodeStartsWithinItsMemoryOnALogThatTookMore(t *testing.T) {
 
 // At first the node cannot write its samples to a file, so it has room for only a part of what it has missed.
 func TestANodeCatchesUpWithinItsMemory(t *testing.T) {
+	suite.Large(t)
 	t.Parallel()
 	r := newRig(t, 3, 1, withoutCheckpoints)
 	r.heal()

@@ -34,17 +34,23 @@ func (h *Host) runRelief() {
 				break
 			}
 			h.relief.workers.Add(1)
-			h.running.Go(func() {
-				defer h.relief.workers.Add(-1)
-				for h.series.meter.needsRelief() && h.relieve(checkpointingOf, h.checkpointLocked) == nil {
-				}
-			})
+			h.running.Go(h.checkpointForRoom)
+		}
+	}
+}
+
+// checkpointForRoom is one of relief.workers. While checkpoints fail, it leaves them to the upkeep loop, which tries seldom.
+func (h *Host) checkpointForRoom() {
+	defer h.relief.workers.Add(-1)
+	for h.series.meter.needsRelief() && !h.checkpointsFail() {
+		if h.relieve(checkpointingOf, h.checkpointLocked) != nil {
+			return
 		}
 	}
 }
 
 // makeRoom comes before each entry of a replay or a catch-up, which no primary can hold back. It returns once there is room, or
-// checkpoints fail.
+// a flush fails. One that the disk refuses has still packed its samples, which frees most of their memory.
 func (h *Host) makeRoom() {
 	for h.series.meter.needsRelief() {
 		err := h.relieve(flushingOf, h.flush)
@@ -77,16 +83,12 @@ func (h *Host) flush(s *slot) error {
 func checkpointingOf(s *slot) *sync.Mutex { return &s.checkpointing }
 func flushingOf(s *slot) *sync.Mutex      { return &s.flushing }
 
-var (
-	errUnderWay = errors.New("the fullest shards are being checkpointed already")
-	errFailing  = errors.New("checkpoints are failing")
-)
+var errUnderWay = errors.New("the fullest shards are being checkpointed already")
+
+func (h *Host) checkpointsFail() bool { return h.now() < time.Duration(h.strain.failingUntil.Load()) }
 
 // relieve frees the memory of the fullest shard whose lock nobody holds. It calls free under that lock.
 func (h *Host) relieve(lockOf func(*slot) *sync.Mutex, free func(*slot) error) error {
-	if h.now() < time.Duration(h.strain.failingUntil.Load()) {
-		return errFailing
-	}
 	defer h.series.measure()
 	s, err := h.lockFullest(lockOf)
 	if err != nil {
