@@ -93,7 +93,7 @@ func (rulesListCmd) Run(c console, parent *rulesCmd) error {
 			s.line("There are no rules. `tidemark rules load FILE` loads some.")
 			return
 		}
-		var failures, alerts [][]any
+		var failures, unrepaired, alerts [][]any
 		s.row("NAMESPACE", "GROUP", "RULES", "FAILING", "FIRING", "EVERY", "LAST RUN", "TOOK", "GATEWAY")
 		for _, g := range reply.Data.Groups {
 			g.File = tenant.ID(g.Tenant).Mark(g.File)
@@ -102,6 +102,9 @@ func (rulesListCmd) Run(c console, parent *rulesCmd) error {
 				if r.LastError != "" {
 					failing++
 					failures = append(failures, []any{r.Name, g.File, g.Name, r.LastError})
+				}
+				if r.Unrepaired != "" {
+					unrepaired = append(unrepaired, []any{r.Name, g.File, g.Name, r.Unrepaired})
 				}
 				for _, a := range cmp.Or(r.Alerting, &ruleapi.Alerting{}).Alerts {
 					alerts = append(alerts, []any{a.State, timeText(a.ActiveAt.UnixMilli()), tenant.ID(g.Tenant).Mark(a.Labels.String())})
@@ -117,6 +120,7 @@ func (rulesListCmd) Run(c console, parent *rulesCmd) error {
 			s.row(g.File, g.Name, len(g.Rules), failing, firing, spanText(int64(g.Interval*1000)), last, secondsText(g.EvaluationTime), g.Gateway)
 		}
 		s.table(failures, "FAILING RULE", "NAMESPACE", "GROUP", "ERROR")
+		s.table(unrepaired, "UNREPAIRED RULE", "NAMESPACE", "GROUP", "TIMES")
 		s.table(alerts, "ALERT", "ACTIVE SINCE", "LABELS")
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -100,6 +101,14 @@ func Transient(err error) bool {
 	return fault.KindOf(err) == fault.KindRefused || TimedOut(err) || cancelled || errors.Is(err, context.Canceled)
 }
 
+// ErrorText is bounded, since an error can quote any labels and is saved with every evaluation.
+func ErrorText(err error) string {
+	if err == nil {
+		return ""
+	}
+	return strings.ToValidUTF8(fmt.Sprintf("%.2000s", err), "")
+}
+
 // TimedOut reports whether a query took too long.
 func TimedOut(err error) bool {
 	_, timedOut := errors.AsType[promql.ErrQueryTimeout](err)
@@ -118,6 +127,13 @@ type point struct {
 	series int
 	f      float64
 	h      *histogram.FloatHistogram
+}
+
+func (p point) validate() error {
+	if p.h == nil {
+		return nil
+	}
+	return p.h.Validate()
 }
 
 // errEnough ends a task that has reached its MaxSamples.

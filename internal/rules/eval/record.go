@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,9 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/tenant/block"
 )
 
 // resultBytes is what a recorded series takes beside its labels, until it is written.
@@ -48,9 +51,22 @@ type Recorded struct {
 	After  Recording
 	// FailedAt is the times of the samples that the failed evaluations would have had.
 	FailedAt []int64
+	// RefusedAt is those of them whose query may yet succeed on the same samples, and Refusal is why the first did not.
+	RefusedAt []int64
+	Refusal   error
+}
+
+func (r *Recorded) fail(at int64, err error) {
+	r.note(err)
+	r.FailedAt = append(r.FailedAt, at)
+	if fault.KindOf(err) == fault.KindLimit || errors.Is(err, block.ErrBlocked) {
+		r.RefusedAt = append(r.RefusedAt, at)
+		r.Refusal = cmp.Or(r.Refusal, err)
+	}
 }
 
 // Record evaluates a recording rule. Its errors are Transient. A failed evaluation writes nothing and ends no series.
+// As in Prometheus, an invalid histogram, such as one with a negative bucket, is an error that ends only its own series.
 func (e *Evaluator) Record(ctx context.Context, task Task, before Recording) (Recorded, error) {
 	g := task.Rule.Group
 	known, err := e.listed(ctx, g, task.Rule.Output().String(), before)
@@ -74,15 +90,20 @@ func (e *Evaluator) Record(ctx context.Context, task Task, before Recording) (Re
 		if err == nil {
 			err = checkRecorded(t.steps[i], hashes, g.Spec.Limit)
 		}
-		res.note(err)
+		at := t.span.At(i) - g.Offset
 		if err != nil {
-			res.FailedAt = append(res.FailedAt, t.span.At(i)-g.Offset)
+			res.fail(at, err)
 			return
 		}
-		res.After.At = t.span.At(i) - g.Offset
+		res.After.At = at
 		for _, p := range t.steps[i] {
-			out.add(hashes[p.series], series[p.series], res.After.At, p)
+			if invalid := p.validate(); invalid != nil {
+				err = fmt.Errorf("%s: %w", series[p.series], invalid)
+				continue
+			}
+			out.add(hashes[p.series], series[p.series], at, p)
 		}
+		res.note(err)
 		out.endStep(res.After.At)
 	})
 	if err != nil {

@@ -104,6 +104,8 @@ type results struct {
 	timetable Timetable
 	series    seriesByHash
 	failed    map[int64]bool // such a time keeps what it has
+	refused   Stretches      // the failed times whose query the cluster has refused
+	refusal   error
 }
 
 // next returns the time that follows the results.

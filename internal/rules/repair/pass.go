@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -19,17 +21,17 @@ const passSamples = 500_000
 
 var errDeleted = fault.Refused("a deletion has come between")
 
-// A Pass repairs the first times of a stretch that State.Next has given.
+// A Pass repairs the first times of a stretch that State.First has given.
 type Pass struct {
 	Cluster   Cluster
 	Evaluator eval.Evaluator
 	Unit      *Unit
 	Timetable Timetable
 	Times     Stretch // whose results must all be stored
-	// Stored is the time up to which the unit has stored its results, or 0 if another text has taken over after Times.
-	Stored   int64
-	MaxSteps int
-	Cursor   []byte // the State's
+	Stored    int64   // the time up to which the unit has stored its results, by any text
+	MaxSteps  int
+	InOrder   bool   // The unit is an OrderedLoop, so the pass ends with the first time that it revises.
+	Cursor    []byte // the State's
 
 	// Latest is the unit's last stored result. Only the series' hashes count.
 	Latest eval.Recording
@@ -41,13 +43,15 @@ type Pass struct {
 
 // Outcome is what a Pass has done.
 type Outcome struct {
-	Until int64   // the times up to this one need no more repair
-	Also  Stretch // a later time that does, since a series that the pass has added may end there
+	Done    Stretch   // the times that it is done with
+	Expired Stretch   // those of them that have lost samples to retention
+	Refused Stretches // those of them that must be tried again
+	Refusal string
+	Also    Stretch // a later time that needs a pass, since a series that this one has added may end there
 
-	Steps    int   // evaluations
-	Samples  int   // that were revised
-	Revision int   // the highest that was written
-	Rejected error // why some revisions can never be stored
+	Steps   int             // evaluations
+	Samples int             // that were revised
+	Revised map[int]Stretch // holds their times, by the number of the revision
 }
 
 func (p Pass) span() schedule.Span { return p.Unit.grid.Span(p.Times.From-1, p.Times.To, p.MaxSteps) }
@@ -55,14 +59,21 @@ func (p Pass) span() schedule.Span { return p.Unit.grid.Span(p.Times.From-1, p.T
 // Steps returns how many times the pass evaluates at most.
 func (p Pass) Steps() int { return p.span().N }
 
-// Skip returns the Outcome that gives up the pass's first time.
-func (p Pass) Skip() Outcome { return Outcome{Until: min(p.span().First, p.Times.To)} }
+// Refuse returns the Outcome that puts off the pass's first time.
+func (p Pass) Refuse(why error) Outcome {
+	first := Stretch{p.Times.From, min(p.span().At(1)-1, p.Times.To)}
+	return Outcome{Done: first, Refused: Stretches{first}, Refusal: eval.ErrorText(why)}
+}
 
 // Run makes the pass. After an error the same times are still due. One that is not Transient would come again.
 func (p Pass) Run(ctx context.Context) (Outcome, error) {
 	span := p.span()
 	if span.N == 0 {
-		return Outcome{Until: p.Times.To}, nil
+		return Outcome{Done: p.Times}, nil
+	}
+	expired, err := p.lookForLosses(ctx, p.Times)
+	if err != nil || !expired.IsEmpty() {
+		return Outcome{Expired: expired}, err
 	}
 	// The revisions are numbered before the rule is evaluated. So if this gateway is paused, and another stores a newer result,
 	// the older one conflicts with that instead of replacing it.
@@ -74,22 +85,39 @@ func (p Pass) Run(ctx context.Context) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	revisions, err := results.revisionsOf(stored, func(s *series, at int64) (bool, error) { return p.isOwn(ctx, s, at) })
+	revisions, err := p.compare(ctx, results, stored)
 	if err != nil {
 		return Outcome{}, err
 	}
-	done := Outcome{Until: min(results.span.At(results.span.N)-1, p.Times.To), Steps: results.span.N}
+	done := Outcome{Done: Stretch{p.Times.From, min(results.span.At(results.span.N)-1, p.Times.To)}, Steps: results.span.N}
+	done.Refused = results.refused.Within(done.Done)
+	done.Refusal = eval.ErrorText(results.refusal)
 	if ends := results.endsOfAdded(stored); len(ends) > 0 {
 		next := results.next()
 		done.Also = Stretch{next, next}
-		if p.Times.To < next && next <= p.Stored { // Or `topk(1, load)` would show two series there until the next pass.
+		if next <= p.Stored { // Or `topk(1, load)` would show two series there until the next pass.
 			revisions = append(revisions, ends...)
 		}
 	}
 	if len(revisions) == 0 {
 		return done, nil
 	}
-	return p.write(ctx, Stretch{span.First, results.span.Last()}, revisions, done)
+	return p.write(ctx, revisions, done)
+}
+
+// compare returns the revisions that make queries show some results. It cuts off those of a loop that a revision outdates.
+func (p Pass) compare(ctx context.Context, results *results, stored seriesByHash) ([]Stream, error) {
+	isOwn := func(s *series, at int64) (bool, error) { return p.isOwn(ctx, s, at) }
+	revisions, err := results.revisionsOf(stored, isOwn)
+	if err != nil || !p.InOrder || len(revisions) == 0 {
+		return revisions, err
+	}
+	var revised Stretch
+	for _, s := range revisions {
+		revised = revised.With(s.times())
+	}
+	results.span.N = int((revised.From-results.span.First)/results.span.Step) + 1
+	return results.revisionsOf(stored, isOwn)
 }
 
 // evaluate may stop before the end of the span. Of two twins that give one series, the first counts.
@@ -115,6 +143,8 @@ func (p Pass) evaluate(ctx context.Context, span schedule.Span) (*results, error
 		for _, at := range res.FailedAt {
 			all.failed[at] = true
 		}
+		all.refused = all.refused.With(StepsAt(res.RefusedAt, span.Step)...)
+		all.refusal = cmp.Or(all.refusal, res.Refusal)
 	}
 	return all, nil
 }
@@ -167,35 +197,48 @@ func (p Pass) sharesTimes(series labels.Labels, at int64) bool {
 	})
 }
 
-// write first looks whether the evaluation may have lacked samples that were deleted or have expired since the State's last look.
-func (p Pass) write(ctx context.Context, times Stretch, revisions []Stream, done Outcome) (Outcome, error) {
-	revise := p.Cluster.Reviser(p.tenant())
+// lookForLosses returns those of some times whose windows or results have lost samples to retention. It fails if a deletion may
+// have taken any since the State's last look.
+func (p Pass) lookForLosses(ctx context.Context, times Stretch) (expired Stretch, _ error) {
 	look := Look{Watch: Watch{Cursor: p.Cursor}}
 	look.add(p.Unit, times)
-	changes := p.Cluster.Look(ctx, p.tenant(), []Watch{look.Watch})[0]
-	if changes.Err != nil {
-		return Outcome{}, fault.Refused("looking for deletions: %v", changes.Err)
+	answers := p.Cluster.Look(ctx, p.tenant(), []Watch{look.Watch, {Selectors: look.Selectors, Until: math.MaxInt64}})
+	lately, ever := answers[0], answers[1]
+	if err := cmp.Or(lately.Err, ever.Err); err != nil {
+		return Stretch{}, fault.Refused("looking for deletions: %v", err)
 	}
-	if changes.Deleting || len(look.removed(changes)) > 0 {
-		return Outcome{}, errDeleted
+	if lately.Deleting || len(look.removed(lately)) > 0 {
+		return Stretch{}, errDeleted
 	}
-	if expired := look.expired(changes); !expired.IsEmpty() {
-		return Outcome{Until: expired.To}, nil
+	return look.expired(ever), nil
+}
+
+// write first looks whether the evaluation may have lacked samples that were lost while it ran.
+func (p Pass) write(ctx context.Context, revisions []Stream, done Outcome) (Outcome, error) {
+	revise := p.Cluster.Reviser(p.tenant())
+	expired, err := p.lookForLosses(ctx, done.Done)
+	if err != nil || !expired.IsEmpty() {
+		return Outcome{Expired: expired}, err
 	}
 	if !p.Owns() {
 		return Outcome{}, fault.Refused("another gateway has taken the group")
 	}
-	err := revise(ctx, revisions)
+	err = revise(ctx, revisions)
 	if errors.Is(err, eval.ErrConflict) { // The next pass finds the revision that an earlier attempt has stored, and writes a higher one.
 		return Outcome{}, fault.Refused("%v", err)
 	}
-	if err != nil && fault.KindOf(err) != fault.KindInvalid {
+	if fault.KindOf(err) == fault.KindInvalid { // as at a quota
+		done.Refused = Stretches{done.Done}
+		done.Refusal = eval.ErrorText(err)
+		return done, nil
+	}
+	if err != nil {
 		return Outcome{}, err
 	}
-	done.Rejected = err
+	done.Revised = map[int]Stretch{}
 	for _, s := range revisions {
 		done.Samples += len(s.Floats) + len(s.Histograms)
-		done.Revision = max(done.Revision, s.Revision)
+		done.Revised[s.Revision] = done.Revised[s.Revision].With(s.times())
 	}
 	return done, nil
 }

@@ -6,8 +6,9 @@
 //
 //  1. A State's cursor has passed a write only if the times that missed it are due, barred or repaired. The caller saves the State
 //     as one value, so any saved one is safe to go on from.
-//  2. A time is not repaired once a deletion or retention has taken a sample of its windows, or of its result.
-//  3. A pass writes only revisions, and ends only series that the rule has written.
+//  2. A time stays due until its stored result equals its expression. A refusal only puts it off.
+//  3. A time is not repaired once a deletion or retention has taken a sample of its windows, or of its result.
+//  4. A pass writes only revisions, and ends only series that the rule has written.
 //
 // All times are those of samples, in Unix milliseconds. So a query_offset changes none.
 package repair
@@ -39,6 +40,16 @@ type Stream struct {
 	Revision int
 }
 
+func (s Stream) times() (times Stretch) {
+	if n := len(s.Floats); n > 0 {
+		times = Stretch{s.Floats[0].T, s.Floats[n-1].T}
+	}
+	if n := len(s.Histograms); n > 0 {
+		times = times.With(Stretch{s.Histograms[0].T, s.Histograms[n-1].T})
+	}
+	return times
+}
+
 // Watch asks what has happened to the series of some selectors since an earlier look.
 type Watch struct {
 	Selectors [][]*labels.Matcher
@@ -62,28 +73,4 @@ type Changes struct {
 type Deletion struct {
 	Selector int
 	Stretch
-}
-
-// Stretch is the times from From to To, both included.
-type Stretch struct {
-	From int64 `json:"from"`
-	To   int64 `json:"to"`
-}
-
-// IsEmpty reports whether the stretch has no time. So is the zero value, since no rule runs in 1970.
-func (s Stretch) IsEmpty() bool { return s.From > s.To || s == Stretch{} }
-
-func (s Stretch) within(other Stretch) Stretch {
-	return Stretch{max(s.From, other.From), min(s.To, other.To)}
-}
-
-// With returns the least stretch that holds both.
-func (s Stretch) With(other Stretch) Stretch {
-	if other.IsEmpty() {
-		return s
-	}
-	if s.IsEmpty() {
-		return other
-	}
-	return Stretch{min(s.From, other.From), max(s.To, other.To)}
 }

@@ -1,23 +1,29 @@
 package repair
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
 
-// These bound a State. Beyond them the oldest times get no repair.
-const maxEras, maxBarred = 32, 8
+// These bound a State. Beyond maxEras the oldest times get no repair. Beyond the others, the nearest stretches are joined.
+const maxEras, maxDue, maxBarred = 256, 64, 1024
 
 // State is what a Unit's next owner needs to go on repairing it. Its methods return a changed copy, since saved states are shared.
 type State struct {
 	Cursor []byte `json:"cursor,omitempty"`
 	// Eras says which text has evaluated which times. The oldest comes first, and no earlier time is repaired.
 	Eras []Era `json:"eras,omitempty"`
-	// Due is the times that may have missed a sample.
-	Due Stretch `json:"due,omitzero"`
-	// Barred is the times that must stay as they are. The stretches ascend, and do not overlap.
-	Barred []Stretch `json:"barred,omitempty"`
+	// DueHull holds the times that may have missed a sample. NotDue is the gaps between those. An owner that runs 0.6.0 drops it,
+	// which only makes more times due.
+	DueHull Stretch   `json:"due,omitzero"`
+	NotDue  Stretches `json:"not_due,omitempty"`
+	// Refused is the times whose query or write the cluster has refused, and Refusal is the latest reason. They are tried again.
+	Refused Stretches `json:"refused,omitempty"`
+	Refusal string    `json:"refusal,omitempty"`
+	// Barred is the times that must stay as they are.
+	Barred Stretches `json:"barred,omitempty"`
+	// GivenUp holds the times that were due, and will get no repair. It is only shown.
+	GivenUp Stretch `json:"given_up,omitzero"`
 }
 
 // An Era lasts until the next begins.
@@ -29,14 +35,21 @@ type Era struct {
 // Evaluating notes that a unit evaluates the times after some time. It forgets what is out of Reach.
 func (s State) Evaluating(u *Unit, after int64) State {
 	kept := len(s.Eras)
-	for kept > 0 && s.Eras[kept-1].From > after+1 { // The clock has gone back.
+	for kept > 0 && s.Eras[kept-1].From > after { // That era has had no time yet, or the clock has gone back.
 		kept--
 	}
 	s.Eras = slices.Clip(s.Eras[:kept])
 	if kept == 0 || s.Eras[kept-1].Text != u.text {
 		s.Eras = append(s.Eras, Era{From: after + 1, Text: u.text})
 	}
-	oldest := Stretch{after - Reach, after}.With(s.Due).From
+	if s.GivenUp.To < after-2*Reach {
+		s.GivenUp = Stretch{}
+	}
+	if old := s.Refused.Within(Stretch{math.MinInt64, after - Reach}); len(old) > 0 {
+		s.GivenUp = s.GivenUp.With(old.Hull())
+		s = s.withRefused(s.Refused.Without(old))
+	}
+	oldest := Stretch{after - Reach, after}.With(s.DueHull).From
 	for len(s.Eras) > maxEras || (len(s.Eras) > 1 && s.Eras[1].From <= oldest) {
 		s.Eras = s.Eras[1:]
 	}
@@ -44,6 +57,15 @@ func (s State) Evaluating(u *Unit, after int64) State {
 		s.Barred = s.Barred[1:]
 	}
 	return s
+}
+
+// Passing notes that a rule has come to the text of a unit after some time, though it may evaluate nothing by that text.
+// If its interval goes from 15 s to 1m and back between two evaluations, the times in between were none of its own.
+func (s State) Passing(u *Unit, after int64) State {
+	if u == nil || len(s.Eras) == 0 || s.Eras[len(s.Eras)-1].Text == u.text {
+		return s
+	}
+	return s.Evaluating(u, after)
 }
 
 // timesOf returns the times of an era.
@@ -54,53 +76,80 @@ func (s State) timesOf(era int) Stretch {
 	return Stretch{s.Eras[era].From, s.Eras[era+1].From - 1}
 }
 
-// InLatestEra reports whether the unit still has the text that evaluated some times, which Next has given.
-func (s State) InLatestEra(times Stretch) bool { return s.Eras[len(s.Eras)-1].From <= times.From }
+// Due returns the times that may have missed a sample, and may be repaired.
+func (s State) Due() Stretches { return s.repairable(Stretches{}.With(s.DueHull).Without(s.NotDue)) }
+
+func (s State) repairable(times Stretches) Stretches {
+	if len(s.Eras) == 0 {
+		return nil
+	}
+	return times.Within(Stretch{s.Eras[0].From, math.MaxInt64}).Without(s.Barred)
+}
+
+func (s State) withDue(due Stretches) State {
+	due = s.repairable(due).bounded(maxDue)
+	s.DueHull = due.Hull()
+	s.NotDue = Stretches{}.With(s.DueHull).Without(due)
+	return s
+}
+
+func (s State) withRefused(refused Stretches) State {
+	s.Refused = s.repairable(refused.bounded(maxDue))
+	if len(s.Refused) == 0 {
+		s.Refusal = ""
+	}
+	return s
+}
+
+// owing makes some times due.
+func (s State) owing(times Stretch) State {
+	s.GivenUp = s.GivenUp.With(s.Barred.Within(times).Hull())
+	return s.withDue(s.Due().With(times))
+}
+
+// Refusing notes that the cluster has refused the query or the write of some times.
+func (s State) Refusing(times Stretches, why string) State {
+	if len(times) == 0 {
+		return s
+	}
+	s.Refusal = why
+	return s.withRefused(s.Refused.With(times...))
+}
+
+// GiveUp leaves some times as they are, though they may be due.
+func (s State) GiveUp(times Stretch) State {
+	s.GivenUp = s.GivenUp.With(s.Due().With(s.Refused...).Within(times).Hull())
+	return s.Done(times)
+}
+
+// Done notes that some times need no repair.
+func (s State) Done(times Stretch) State {
+	done := Stretches{}.With(times)
+	return s.withDue(s.Due().Without(done)).withRefused(s.Refused.Without(done))
+}
 
 // Bar keeps some times from being repaired.
 func (s State) Bar(times Stretch) State {
 	if times.IsEmpty() {
 		return s
 	}
-	all := append(slices.Clone(s.Barred), times)
-	slices.SortFunc(all, func(a, b Stretch) int { return cmp.Compare(a.From, b.From) })
-	s.Barred = nil
-	for _, next := range all {
-		if last := len(s.Barred) - 1; last >= 0 && next.From <= s.Barred[last].To+1 {
-			s.Barred[last] = s.Barred[last].With(next)
-		} else {
-			s.Barred = append(s.Barred, next)
-		}
-	}
-	if len(s.Barred) > maxBarred {
-		s.Barred[1].From = s.Barred[0].From
-		s.Barred = s.Barred[1:]
-	}
-	return s
+	s = s.GiveUp(times)
+	s.Barred = s.Barred.With(times).bounded(maxBarred)
+	return s.withRefused(s.Refused)
 }
 
-// Next returns the first stretch that is due, lies in one era and is not barred, and that era's text.
-// It returns false if all that is due is barred.
-func (s State) Next() (times Stretch, text uint64, ok bool) {
+// First returns the first stretch of some times that lies in one era, and that era's text. It returns false if there is none.
+func (s State) First(times Stretches) (first Stretch, text uint64, ok bool) {
 	for i, era := range s.Eras {
-		times = s.Due.within(s.timesOf(i))
-		for _, barred := range s.Barred {
-			if barred.From > times.From {
-				times.To = min(times.To, barred.From-1)
-				break
-			}
-			times.From = max(times.From, barred.To+1)
-		}
-		if !times.IsEmpty() {
-			return times, era.Text, true
+		if parts := times.Within(s.timesOf(i)); len(parts) > 0 {
+			return parts[0], era.Text, true
 		}
 	}
 	return Stretch{}, 0, false
 }
 
 // After takes in the outcome of a pass. late is what looks have made due since that pass began, which it may have missed.
-func (s State) After(done Outcome, late Stretch) State {
-	rest := Stretch{done.Until + 1, s.Due.To}
-	s.Due = Stretch{}.With(rest).With(done.Also).With(late)
-	return s
+func (s State) After(o Outcome, late Stretch) State {
+	s = s.Bar(o.Expired).Done(o.Done)
+	return s.owing(o.Also).owing(late).Refusing(o.Refused, o.Refusal)
 }

@@ -23,7 +23,7 @@ type Unit struct {
 	group ruleset.Index // of only its own
 }
 
-// Units returns a group's units, by the ID of each rule in them. It leaves out those that read no series.
+// Units returns a group's units, by the ID of each rule in them.
 func Units(g *ruleset.Group) map[uint64]*Unit {
 	index := ruleset.NewIndex([]*ruleset.Group{g})
 	grid := schedule.Grid{Interval: g.Grid.Interval, Phase: g.Grid.After(g.Offset-1) - g.Offset}
@@ -43,23 +43,29 @@ func Units(g *ruleset.Group) map[uint64]*Unit {
 		}
 		u.Rules = append(u.Rules, r)
 		u.text = xxhash.Sum64String(fmt.Sprint(u.text, grid, g.Spec.Limit, r.Identity, r.Query))
+		if earlier, later := u.allSources(r); len(later) > 0 {
+			u.text = xxhash.Sum64String(fmt.Sprint(u.text, identities(earlier), identities(later)))
+		}
 	}
 	units := map[uint64]*Unit{}
 	for _, u := range all {
-		if slices.ContainsFunc(u.Rules, func(r *ruleset.Rule) bool { return len(r.Selectors) > 0 }) {
-			for _, r := range u.Rules {
-				units[r.ID] = u
-			}
+		for _, r := range u.Rules {
+			units[r.ID] = u
 		}
 	}
 	return units
 }
 
+func identities(rules []*ruleset.Rule) (all []uint64) {
+	for _, r := range rules {
+		all = append(all, r.Identity)
+	}
+	slices.Sort(all)
+	return all
+}
+
 // Text is equal for the texts of a unit that give the same samples.
 func (u *Unit) Text() uint64 { return u.text }
-
-// HasTimeIn reports whether the unit dates samples in a stretch.
-func (u *Unit) HasTimeIn(s Stretch) bool { return u.grid.After(s.From-1) <= s.To }
 
 // output selects all series that the unit may write.
 func (u *Unit) output() []*labels.Matcher {
@@ -90,29 +96,14 @@ func (u *Unit) sources(r *ruleset.Rule, w ruleset.Window) (earlier, later []*rul
 	return earlier, later
 }
 
-// ReadsItself reports whether the unit's results are among its inputs, directly or through other recording rules of its tenant.
-// A repair of `(total or vector(0)) + 1` would change its own input, and so would the next.
-func (u *Unit) ReadsItself(tenant ruleset.Index) bool {
-	isOwn := func(r *ruleset.Rule) bool {
-		return r.Group.Key == u.Rules[0].Group.Key && slices.ContainsFunc(u.Rules, func(own *ruleset.Rule) bool { return own.ID == r.ID })
+// allSources is sources for all windows of r.
+func (u *Unit) allSources(r *ruleset.Rule) (earlier, later []*ruleset.Rule) {
+	for _, w := range r.Windows() {
+		before, after := u.sources(r, w)
+		earlier = append(earlier, before...)
+		later = append(later, after...)
 	}
-	queue := slices.Clone(u.Rules)
-	seen := map[*ruleset.Rule]bool{}
-	for i := 0; i < len(queue); i++ {
-		for _, w := range queue[i].Windows() {
-			sources, _ := tenant.Sources(w.Matchers)
-			for _, source := range sources {
-				if isOwn(source) {
-					return true
-				}
-				if !source.Alerting && !seen[source] {
-					seen[source] = true
-					queue = append(queue, source)
-				}
-			}
-		}
-	}
-	return false
+	return earlier, later
 }
 
 // beforeLater shows a query what a rule saw live of the later rules of its group: their results before its own time.
@@ -136,18 +127,13 @@ func (v *beforeLater) Of(s promql.Series) promql.Series {
 
 // prepare returns a copy of a rule, and what each of its queries needs. With a view, each time takes a query of its own.
 func (u *Unit) prepare(r *ruleset.Rule) (*ruleset.Rule, func(*eval.Query)) {
-	var view beforeLater
-	for _, w := range r.Windows() {
-		earlier, later := u.sources(r, w)
-		view.earlier = append(view.earlier, earlier...)
-		view.later = append(view.later, later...)
-	}
+	earlier, later := u.allSources(r)
 	rule := *r
-	rule.Stepwise = r.Stepwise && len(view.later) == 0
+	rule.Stepwise = r.Stepwise && len(later) == 0
 	return &rule, func(q *eval.Query) {
 		q.Background = true
-		if len(view.later) > 0 {
-			q.Visible = &beforeLater{view.earlier, view.later, q.End}
+		if len(later) > 0 {
+			q.Visible = &beforeLater{earlier, later, q.End}
 		}
 	}
 }

@@ -84,10 +84,18 @@ func (l Look) removed(c Changes) (all []Stretch) {
 	return all
 }
 
-// expired returns the times whose windows or results reach past retention.
-func (l Look) expired(c Changes) (times Stretch) {
-	for _, w := range l.selectors {
-		times = times.With(w.reading(Stretch{math.MinInt64, max(c.Floor, math.MinInt64+1) - 1}))
+// expired returns the times whose results are past retention, or whose windows may have had a sample that is. It takes the
+// Changes of an empty cursor, whose Oldest are the first samples that the selectors have ever had.
+func (l Look) expired(ever Changes) (times Stretch) {
+	if ever.Floor == math.MinInt64 {
+		return Stretch{}
+	}
+	for i, w := range l.selectors {
+		gone := Stretch{ever.Oldest[i], ever.Floor - 1}
+		if w.isOutput {
+			gone.From = math.MinInt64
+		}
+		times = times.With(w.reading(gone))
 	}
 	return times
 }
@@ -100,13 +108,11 @@ func (s State) Noting(l Look, c Changes, evaluated int64) (_ State, late Stretch
 		s = s.Bar(times)
 	}
 	late = l.late(c)
-	late.From = max(late.From, evaluated-Reach)
-	if expired := l.expired(c); !expired.IsEmpty() && expired.From <= late.From {
-		late.From = max(late.From, expired.To+1)
+	if !late.IsEmpty() {
+		late.From = max(late.From, evaluated-Reach, c.Floor)
 	}
 	if late.IsEmpty() {
 		return s, Stretch{}, len(removed) > 0
 	}
-	s.Due = s.Due.With(late)
-	return s, late, true
+	return s.owing(late), late, true
 }

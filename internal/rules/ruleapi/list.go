@@ -4,11 +4,13 @@ import (
 	"context"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/rules/alert"
+	"harborline.example/tidemark/internal/rules/repair"
 	"harborline.example/tidemark/internal/rules/ruler"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
@@ -46,6 +48,8 @@ type Rule struct {
 	Health    string        `json:"health"`
 	LastError string        `json:"lastError,omitempty"`
 	Type      string        `json:"type"`
+	// Unrepaired says which recorded times may differ from the expression, and why. Prometheus has no such field.
+	Unrepaired string `json:"unrepaired,omitempty"`
 	Timing
 	*Alerting
 }
@@ -154,6 +158,7 @@ func ruleOf(r *ruleset.Rule, state ruler.RuleState) Rule {
 		rule.Health = unknown
 	}
 	if !r.Alerting {
+		rule.Unrepaired = unrepaired(state.Repair)
 		return rule
 	}
 	rule.Type = "alerting"
@@ -169,6 +174,20 @@ func ruleOf(r *ruleset.Rule, state ruler.RuleState) Rule {
 		}
 	}
 	return rule
+}
+
+func unrepaired(state repair.State) string {
+	between := func(s repair.Stretch) string {
+		return "times from " + timeOf(s.From).Format(time.RFC3339) + " to " + timeOf(s.To).Format(time.RFC3339)
+	}
+	var notes []string
+	if !state.GivenUp.IsEmpty() {
+		notes = append(notes, "some "+between(state.GivenUp)+" may lack late samples, and stay as they are")
+	}
+	if len(state.Refused) > 0 {
+		notes = append(notes, "some "+between(state.Refused.Hull())+" will be tried again: "+state.Refusal)
+	}
+	return strings.Join(notes, "; ")
 }
 
 func appendAlerts(list []Alert, alerts []alert.Alert) []Alert {

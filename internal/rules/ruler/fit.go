@@ -122,6 +122,7 @@ func (f *fitting) removeMoving() {
 // isNew says that no rule has come to the text before. Otherwise a rule with no state has already passed it.
 func (f *fitting) enter(g *ruleset.Group, isNew bool) map[uint64]RuleState {
 	f.renumber(g)
+	replaced := f.lastTimesOfRemoved(g)
 	arrived := make(map[uint64]RuleState, len(g.Rules))
 	for _, rule := range g.Rules {
 		if _, isBehind := f.next.Behind[rule.Identity]; isBehind {
@@ -134,6 +135,8 @@ func (f *fitting) enter(g *ruleset.Group, isNew bool) map[uint64]RuleState {
 			delete(f.moving, rule.ID)
 		} else if !isNew && !hasNamesake && !f.restarted[rule.Identity] {
 			continue
+		} else if last, ok := replaced[rule.Name]; ok && !rule.Alerting {
+			state.Done = max(g.Since, last+g.Offset)
 		} else {
 			state.Done = beginningOf(rule, f.index())
 		}
@@ -169,6 +172,32 @@ func beginningOf(rule *ruleset.Rule, index ruleset.Index) int64 {
 		return g.Since
 	}
 	return min(max(g.Since-wait, earliest), g.Since)
+}
+
+// lastTimesOfRemoved returns, by metric, the time of the last samples of the recording rules that a text lacks. A new rule of that
+// metric begins after it, since the group's owner may have heard of the edit only after an evaluation, or the edit may have
+// raised the query_offset. Otherwise an edit of labels would leave one time with both label sets.
+func (f *fitting) lastTimesOfRemoved(g *ruleset.Group) map[string]int64 {
+	isKept := make(map[uint64]bool, len(g.Rules))
+	for _, rule := range g.Rules {
+		isKept[rule.ID] = true
+	}
+	last := map[string]int64{}
+	for id, rule := range f.moving {
+		if isKept[id] || rule.Metric == "" {
+			continue
+		}
+		last[rule.Metric] = max(last[rule.Metric], rule.SampledAt)
+		if rule.Decided != nil {
+			last[rule.Metric] = max(last[rule.Metric], rule.Decided.State.SampledAt)
+		}
+	}
+	for id, text := range f.next.Behind {
+		if metric := f.next.Rules[id].Metric; !isKept[id] && metric != "" {
+			last[metric] = max(last[metric], text.grid().Latest(text.Until)-text.Offset)
+		}
+	}
+	return last
 }
 
 // fate is what an edit does with a rule.
@@ -208,7 +237,7 @@ func (f *fitting) keepOwing(text edition, later []edition, arrived map[uint64]Ru
 			f.next.Rules[rule.ID] = state
 			f.next.Behind[rule.ID] = times
 		case ok:
-			state.Repair = f.repairStateOf(rule, arrived)
+			state.Repair = f.repairStateOf(rule, arrived).Passing(f.unitOf(rule), state.Done-text.group.Offset)
 			f.moving[rule.ID] = movingRule{state, rule.ID, times}
 		}
 	}

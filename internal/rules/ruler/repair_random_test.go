@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/rules/repair"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/suite"
 )
@@ -92,11 +93,7 @@ func TestRecordedSamplesEndAsTheQueryGivesThem(t *testing.T) {
 			cure()
 		}
 		senders.Wait()
-		for w.isAnyBehind() { // Outages in a row make one long wait for the senders, which have ended.
-			require.Less(t, time.Since(began), time.Hour)
-			time.Sleep(10 * time.Second)
-		}
-		time.Sleep(6 * time.Minute)
+		w.awaitRepairs(began)
 
 		groups, err := w.gateways["a"].ruler.Status(t.Context(), "")
 		require.NoError(t, err)
@@ -109,6 +106,113 @@ func TestRecordedSamplesEndAsTheQueryGivesThem(t *testing.T) {
 	})
 }
 
+func (w *world) awaitRepairs(began time.Time) {
+	for w.isAnyBehind() { // Outages in a row make one long wait for the senders, which have ended.
+		require.Less(w.t, time.Since(began), time.Hour)
+		time.Sleep(10 * time.Second)
+	}
+	time.Sleep(6 * time.Minute)
+}
+
+// disturbedRules have loops, a total under its parts' name, and a window that is longer than retention.
+const disturbedRules = `groups:
+- name: steady
+  interval: 10s
+  rules:
+  - {record: parts, expr: "max by (pod) (work)"}
+  - {record: parts, expr: "sum(parts{pod!='all'})", labels: {pod: all}}
+  - {record: busiest, expr: "topk(1, work)"}
+  - {record: month, expr: "sum(count_over_time(work[30d]))"}
+  - {record: total, expr: "(total offset 10s or vector(0)) + (sum(work) or vector(0))"}
+  - {record: ping, expr: "(pong offset 10s or vector(0)) + (count(work) or vector(0))"}
+  - {record: pong, expr: "ping + 1"}
+- name: edited
+  interval: 15s
+  rules:
+  - {record: changing, expr: %q}
+  - {record: kept, expr: "(sum(doomed) or vector(0)) + (count(work) or vector(0))"}`
+
+// Senders lag, and gateways fail, while an operator edits a rule, deletes an input, blocks queries and lowers a quota.
+func TestRecordedSamplesEndAsTheQueryGivesThemWhateverAnOperatorDoes(t *testing.T) {
+	t.Parallel()
+	texts := []string{"sum(work)", "vector(7)", "10 * max by (pod) (work)"}
+	forSeeds(t, suite.Size([]uint64{1, 2}, []uint64{1, 2, 3, 4, 5, 6}), func(t *testing.T, r *rand.Rand) {
+		const length = 6 * time.Minute
+		ids := []string{"a", "b"}[:1+r.IntN(2)]
+		w := newWorld(t, ids...)
+		w.locked(func() { w.floor = time.Now().Add(-15 * 24 * time.Hour).UnixMilli() })
+		var edits []*ruleset.Rule
+		edit := func() { // The owner hears of it long before the next evaluation.
+			if len(edits) > 0 {
+				time.Sleep(time.Until(time.UnixMilli(edits[0].Group.Grid.After(time.Now().UnixMilli()))) + 3*time.Second)
+			}
+			w.gateways["a"].loadAsWritten(fmt.Sprintf(disturbedRules, texts[r.IntN(len(texts))]))
+			rule, _ := w.gateways["a"].rule("changing")
+			edits = append(edits, rule)
+		}
+		edit()
+		w.gateways["a"].send("doomed", 100, -time.Minute, 2*time.Hour)
+		began := time.Now()
+		var senders sync.WaitGroup
+		for pod := range 3 {
+			own := rand.New(rand.NewPCG(r.Uint64(), 0))
+			senders.Go(func() { w.lagBehind(own, pod, length) })
+		}
+		wait := func(most time.Duration) { time.Sleep(time.Duration(r.Int64N(int64(most)))) }
+		for time.Since(began) < length+time.Minute {
+			switch r.IntN(5) {
+			case 0:
+				edit()
+			case 1:
+				w.locked(func() { w.blocked = []string{"work", "topk", "ping"}[r.IntN(3)] })
+			case 2:
+				w.locked(func() { w.isAtQuota = true })
+			case 3:
+				w.remove("doomed", repair.Stretch{From: 1, To: time.Now().Add(-2 * time.Minute).UnixMilli()})
+			case 4:
+				cure := w.strike(r, ids[r.IntN(len(ids))])
+				wait(30 * time.Second)
+				cure()
+				time.Sleep(10 * time.Second)
+			}
+			wait(time.Minute)
+			w.locked(func() { w.blocked, w.isAtQuota = "", false })
+		}
+		senders.Wait()
+		w.awaitRepairs(began)
+
+		steady, _ := w.gateways["a"].rule("parts")
+		w.requireTheQuerysAnswers(steady.Group)
+		for i, rule := range edits {
+			until := time.Now().Add(-time.Minute).UnixMilli()
+			if i+1 < len(edits) {
+				until = edits[i+1].Group.Since
+			}
+			w.requireTheAnswersUntil(rule.Group, []*ruleset.Rule{rule}, until)
+		}
+		for _, p := range w.samples("kept{}") {
+			if p.F < 100 { // Only a rule that was held up for minutes can have come after a deletion.
+				require.True(t, w.wasRemovedBefore("doomed{}", "kept{}", p.T), "a deletion has changed the sample at %d", p.T)
+			}
+		}
+	})
+}
+
+// wasRemovedBefore reports whether an input lost a time's sample before a result was first stored for that time.
+func (w *world) wasRemovedBefore(input, result string, at int64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range w.changes {
+		if c.isRemoval && nameOf(c.series) == input && c.times.To >= at-5000 {
+			return true
+		}
+		if nameOf(c.series) == result && c.times.From >= at {
+			return false
+		}
+	}
+	return false
+}
+
 func (w *world) isAnyBehind() bool {
 	groups, err := w.gateways["a"].ruler.Status(w.t.Context(), "")
 	return err != nil || slices.ContainsFunc(groups, func(g GroupStatus) bool {
@@ -119,7 +223,14 @@ func (w *world) isAnyBehind() bool {
 // requireTheQuerysAnswers compares what a group has recorded with Prometheus' engine. It asks for the recorded series as a
 // user would, so a missing stale marker shows too.
 func (w *world) requireTheQuerysAnswers(g *ruleset.Group) {
-	span := g.Grid.Span(g.Since, time.Now().Add(-time.Minute).UnixMilli(), math.MaxInt)
+	w.requireTheAnswersUntil(g, g.Rules, time.Now().Add(-time.Minute).UnixMilli())
+}
+
+func (w *world) requireTheAnswersUntil(g *ruleset.Group, rules []*ruleset.Rule, until int64) {
+	span := g.Grid.Span(g.Since, until, math.MaxInt)
+	if span.N == 0 {
+		return
+	}
 	grid := leaf.Grid{Start: span.First - g.Offset, Step: span.Step, N: span.N}
 	answer := func(text string, more labels.Labels, into map[string][]promql.FPoint) map[string][]promql.FPoint {
 		result, err := w.evaluate(text, grid)
@@ -132,7 +243,7 @@ func (w *world) requireTheQuerysAnswers(g *ruleset.Group) {
 		return into
 	}
 	wanted := map[string]map[string][]promql.FPoint{}
-	for _, rule := range g.Rules {
+	for _, rule := range rules {
 		if wanted[rule.Name] == nil {
 			wanted[rule.Name] = map[string][]promql.FPoint{}
 		}

@@ -216,11 +216,14 @@ func TestARepairShowsARuleWhatItSawOfLaterRules(t *testing.T) {
 	scenario(t, rules, func(t *testing.T, g *gateway) {
 		g.send("errors", 1, -time.Minute, time.Minute)
 		time.Sleep(2 * time.Minute)
-		totals := g.samples("total{}")
 		g.send("errors", 5, -time.Minute, time.Hour)
 		time.Sleep(time.Minute)
 		require.True(t, g.isLive("sum_over_time(change[1h]) == 4 and max_over_time(change[100s]) == 0"))
-		require.Equal(t, totals, g.samples("total{}")[:len(totals)], "a rule that reads itself stays")
+		sum := 0.0
+		for i, p := range g.samples("last{}") {
+			sum += p.F
+			require.Equal(t, promql.FPoint{T: p.T, F: sum}, g.samples("total{}")[i], "a rule that reads itself is repaired in order")
+		}
 	})
 }
 

@@ -55,8 +55,8 @@ func (r *round) repairedUntil(ctx context.Context, inputs []recordedInput) (unti
 			return 0, false
 		}
 		state, _, _ := inputs[i].state.Noting(looks[i], changes, inputs[i].evaluated)
-		if due, _, isDue := state.Next(); isDue {
-			until = min(until, due.From-1)
+		if due := state.Due(); len(due) > 0 {
+			until = min(until, due[0].From-1)
 		}
 	}
 	return until, true

@@ -21,13 +21,8 @@ const (
 	passPoints, passSteps = 100_000, 1440
 	// jobTime is how long a job goes on beginning passes before its worker takes their outcomes.
 	jobTime = 10 * time.Second
-	// passPause follows a pass that was refused. In milliseconds, as are the next.
+	// passPause follows a pass that has failed, in milliseconds.
 	passPause = 5000
-	// Each revision of a time is one more stream to store and to read. So while late samples keep coming, as in a long backlog,
-	// a time that has had freeRevisions waits for the next: firstBackOff, and then twice as long each time, up to maxBackOff.
-	freeRevisions, firstBackOff, maxBackOff = 3, 15_000, 30 * 60_000
-	// quietTime without late samples ends that wait.
-	quietTime = 20_000
 )
 
 // repairs is a worker's part in package repair. Passes run beside the rounds, so that no alert waits for one.
@@ -46,12 +41,14 @@ type repairJob struct {
 
 type repairPass struct {
 	repair.Pass
-	id uint64
+	id      uint64
+	isRetry bool // its times have been refused
 
 	// The job sets these.
 	isMade  bool
 	outcome repair.Outcome
 	err     error
+	took    time.Duration
 }
 
 // reset forgets everything. Another owner may have found late samples that a running pass has missed, so its outcome cannot count.
@@ -105,27 +102,29 @@ func (r *round) takeRepairs() {
 
 // outcomeOf returns false if a pass must be made again.
 func (r *round) outcomeOf(p *repairPass, w *watching) (_ repair.Outcome, ok bool) {
-	if why := cmp.Or(p.err, p.outcome.Rejected); why != nil && !eval.Transient(why) && r.logs.Allow() {
-		r.cfg.Logger.Warn("a repair has failed", "namespace", r.key.Namespace.Name, "group", r.key.Name, "rule", p.Unit.Rules[0].Name, "err", why)
-	}
+	outcome := p.outcome
 	switch {
+	case p.err == nil && p.InOrder && outcome.Samples > 0: // The next time will probably differ too.
+		w.maxSteps = 1
 	case p.err == nil:
 		w.maxSteps = min(2*w.maxSteps, passSteps)
-		if extra := p.outcome.Revision - freeRevisions; extra >= 0 {
-			w.backOffTo = r.now + min(int64(firstBackOff)<<min(extra, 16), maxBackOff)
-		}
-		return p.outcome, true
 	case eval.Transient(p.err):
 		w.notBefore = r.now + passPause
 		if eval.TimedOut(p.err) {
 			w.maxSteps = max(p.Steps()/2, 1)
 		}
+		return outcome, false
 	case p.Steps() > 1: // It may be too large.
 		w.maxSteps = p.Steps() / 2
+		return outcome, false
 	default:
-		return p.Skip(), true
+		outcome = p.Refuse(p.err)
 	}
-	return repair.Outcome{}, false
+	if len(outcome.Refused) > 0 && !p.isRetry && r.logs.Allow() {
+		r.cfg.Logger.Warn("a repair was refused, and will be tried again", "namespace", r.key.Namespace.Name, "group", r.key.Name, "rule", p.Unit.Rules[0].Name, "err", outcome.Refusal)
+	}
+	w.pace.Passed(outcome, p.isRetry, r.now, p.took.Milliseconds())
+	return outcome, true
 }
 
 // planRepairs ends a round. It returns the passes that can be made now, and takes the times that need none out of the next State.
@@ -147,57 +146,81 @@ func (r *round) planRepairs() (passes []*repairPass) {
 	maps.DeleteFunc(r.repairs.rules, func(id uint64, _ *watching) bool { return !holders[id] })
 	// The oldest come first, so that a job which runs out of time leaves no rule out for good.
 	slices.SortStableFunc(passes, func(a, b *repairPass) int { return cmp.Compare(a.Times.From, b.Times.From) })
-	return passes
+	// The rules of a loop read each other's earlier results, so only the one with the oldest time goes on.
+	loops := 0
+	return slices.DeleteFunc(passes, func(p *repairPass) bool {
+		if p.InOrder && !p.isRetry {
+			loops++
+			return loops > 1
+		}
+		return false
+	})
 }
 
+// planPass returns nil if no time is ready. Refused times come first, since a sender that always lags leaves no pause.
 func (r *round) planPass(current *repair.Unit, w *watching) *repairPass {
-	id := current.Rules[0].ID
-	if r.now < w.readyAt() {
+	state := r.next.Rules[current.Rules[0].ID].Repair
+	if r.now < w.notBefore || (state.DueHull.IsEmpty() && len(state.Refused) == 0) {
 		return nil
 	}
-	for state := r.next.Rules[id]; !state.Repair.Due.IsEmpty(); {
-		state.Repair = r.withoutSkipped(current, state) // An edit may have come since the last look.
-		times, text, ok := state.Repair.Next()
+	refused, maxSteps := w.pace.Retry(state, r.now)
+	if p := r.firstPass(current, refused, w); p != nil {
+		p.isRetry = true
+		p.MaxSteps = min(p.MaxSteps, cmp.Or(maxSteps, passSteps))
+		return p
+	}
+	return r.firstPass(current, w.pace.Ready(state, r.now), w)
+}
+
+// firstPass returns a pass over the first of some times, or nil. It gives up those that no pass can repair.
+func (r *round) firstPass(current *repair.Unit, ready repair.Stretches, w *watching) *repairPass {
+	id := current.Rules[0].ID
+	for {
+		state := r.next.Rules[id]
+		times, text, ok := state.Repair.First(ready)
 		if !ok {
-			times = state.Repair.Due
-		} else if u := r.earlierUnit(id, text); u != nil && !r.readsItself(u, w) {
+			return nil
+		}
+		if u := r.earlierUnit(id, text); u != nil && r.loopOf(u, w) != repair.TangledLoop {
 			return r.newPass(current, u, times, w)
 		}
-		state.Repair = state.Repair.After(repair.Outcome{Until: times.To}, repair.Stretch{})
+		state.Repair = state.Repair.GiveUp(times)
+		ready = ready.Without(repair.Stretches{times})
 		r.next.Rules[id] = state
 		r.changed = true
 	}
-	return nil
 }
 
-func (w *watching) readyAt() int64 {
-	if w.isQuiet {
-		return w.notBefore
+func (r *round) loopOf(u *repair.Unit, w *watching) repair.Loop {
+	if w.loopIn != r.rules || w.loopUnit != u {
+		w.loopIn = r.rules
+		w.loopUnit = u
+		w.loop = u.LoopIn(r.index())
 	}
-	return max(w.notBefore, w.backOffTo)
+	return w.loop
 }
 
-func (r *round) readsItself(u *repair.Unit, w *watching) bool {
-	if w.loopsIn != r.rules || w.loopsUnit != u {
-		w.loopsIn = r.rules
-		w.loopsUnit = u
-		w.loops = u.ReadsItself(r.index())
-	}
-	return w.loops
+// evaluatesSoon reports whether the evaluation after a unit's last stored one is due within lookEvery, or has only just been.
+func (r *round) evaluatesSoon(u *repair.Unit, stored int64) bool {
+	g := u.Rules[0].Group
+	wait := g.Grid.After(stored+g.Offset) - r.now
+	return -lookEvery < wait && wait < lookEvery
 }
 
-// newPass returns nil if no result of those times is stored yet. u is the current unit as it was then.
+// newPass returns nil if those times must wait for the next evaluation. u is the current unit as it was then.
 func (r *round) newPass(current, u *repair.Unit, times repair.Stretch, w *watching) *repairPass {
 	stored, _ := r.progressOf(current)
+	inOrder := r.loopOf(u, w) == repair.OrderedLoop
 	times.To = min(times.To, stored)
+	// The next evaluation would not end a series that a pass adds at the last time. A loop cannot wait, since it reads that time.
+	if !inOrder && r.evaluatesSoon(current, stored) {
+		times.To = min(times.To, stored-1)
+	}
 	if times.IsEmpty() {
 		return nil
 	}
 	p := &repairPass{id: current.Rules[0].ID}
-	p.Pass = repair.Pass{Cluster: r.cfg.Repairs, Evaluator: r.cfg.Evaluator, Unit: u, Times: times, Tenant: r.index()}
-	if r.next.Rules[p.id].Repair.InLatestEra(times) {
-		p.Stored = stored
-	}
+	p.Pass = repair.Pass{Cluster: r.cfg.Repairs, Evaluator: r.cfg.Evaluator, Unit: u, Times: times, Stored: stored, InOrder: inOrder, Tenant: r.index()}
 	p.Timetable = r.next.Rules[p.id].Repair.Timetable(u, func(text uint64) *repair.Unit { return r.earlierUnit(p.id, text) })
 	p.Cursor = r.next.Rules[p.id].Repair.Cursor
 	p.Latest.Series = eval.SeriesSet{}
@@ -259,8 +282,10 @@ func (r *Ruler) makePass(ctx context.Context, p *repairPass) {
 		charged += bytes
 		return nil
 	}
+	began := time.Now()
 	panicked := r.contain(func() { p.outcome, p.err = p.Run(ctx) })
 	p.err = cmp.Or(panicked, p.err)
+	p.took = time.Since(began)
 	p.isMade = true
 	r.metrics.repeated.Add(float64(p.outcome.Steps))
 	r.metrics.revised.Add(float64(p.outcome.Samples))
@@ -271,8 +296,9 @@ func (r *round) pauseOfRepairs() time.Duration {
 	next := int64(math.MaxInt64)
 	for id, w := range r.repairs.rules {
 		next = min(next, w.nextLook)
-		if !r.next.Rules[id].Repair.Due.IsEmpty() && w.readyAt() > r.now {
-			next = min(next, w.readyAt())
+		next = min(next, w.pace.WakeAt(r.next.Rules[id].Repair, r.now))
+		if w.notBefore > r.now {
+			next = min(next, w.notBefore)
 		}
 	}
 	if next == math.MaxInt64 {

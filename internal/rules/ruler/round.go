@@ -221,7 +221,7 @@ func (r *round) stall(rule *ruleset.Rule, held bool, why error) {
 		state.RefusedSince = 0
 	}
 	state.AwaitedUntil = awaitedUntil
-	state.Error = errorText(why)
+	state.Error = eval.ErrorText(why)
 	state.LastEvaluation = r.now
 	r.next.Rules[rule.ID] = state
 	r.changed = true

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
@@ -32,15 +31,17 @@ type task struct {
 	// earlierSamples is how many of RuleState.Unwritten it tries to write.
 	earlierSamples int
 
-	done    chan struct{} // is closed once evaluate has set the next fields
-	err     error         // If set, the task must be repeated.
-	tally   eval.Tally
-	output  eval.Output
-	took    time.Duration
-	series  eval.SeriesSet // of a recording rule's last result
-	charged int64          // to Ruler.results
-	result  Result
-	decided bool // result is in the State
+	done      chan struct{} // is closed once evaluate has set the next fields
+	err       error         // If set, the task must be repeated.
+	tally     eval.Tally
+	refusedAt []int64 // as in eval.Recorded
+	refusal   error
+	output    eval.Output
+	took      time.Duration
+	series    eval.SeriesSet // of a recording rule's last result
+	charged   int64          // to Ruler.results
+	result    Result
+	decided   bool // result is in the State
 
 	// decide and write set these.
 	unwritten error // why the output is not stored yet
@@ -77,7 +78,7 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 	}
 	state := &t.result.State
 	state.Done = t.Span.Last()
-	state.Error = errorText(t.tally.LastErr)
+	state.Error = eval.ErrorText(t.tally.LastErr)
 	state.Timing = Timing{r.now, t.took.Seconds()}
 	if awaited := t.memory.backlog.AwaitedUntil; t.Rule.Alerting && r.now < awaited {
 		state.AwaitedUntil = awaited
@@ -129,6 +130,8 @@ func (r *round) evaluateRecording(ctx context.Context, t *task) {
 	t.err = err
 	t.tally = res.Tally
 	t.Span.N = res.Steps
+	t.refusedAt = res.RefusedAt
+	t.refusal = res.Refusal
 	t.output = res.Output
 	t.series = res.After.Series
 	t.result.State = RuleState{SampledAt: res.After.At, Metric: t.Rule.Name, savedSeries: saveSeries(t.series, t.Rule.HasTwin)}
@@ -245,9 +248,9 @@ func (r *round) settle(t *task) {
 	r.keepSeries(t.memory, t.series)
 	state := t.result.State
 	state.Text = t.state.Text
-	r.barConflict(t)
+	r.noteUnstored(t)
 	state.Repair = r.next.Rules[t.Rule.ID].Repair
-	state.Error = cmp.Or(state.Error, errorText(t.rejected))
+	state.Error = cmp.Or(state.Error, eval.ErrorText(t.rejected))
 	state.Alerts = slices.Clone(state.Alerts) // A saved State shares the result.
 	resolved := slices.Clone(t.result.Resolved)
 	now := r.Now().UnixMilli()
@@ -255,7 +258,7 @@ func (r *round) settle(t *task) {
 	alert.MarkNoticed(resolved, now)
 	if t.unwritten != nil {
 		state.Unwritten = r.unwrittenAfter(t)
-		state.Error = errorText(fmt.Errorf("writing ALERTS: %w", t.unwritten))
+		state.Error = eval.ErrorText(fmt.Errorf("writing ALERTS: %w", t.unwritten))
 	}
 	r.next.Rules[t.Rule.ID] = state
 	if len(state.Alerts)+len(resolved) > 0 {
@@ -280,7 +283,7 @@ func (r *round) retryLater(t *task, why error) {
 	r.refused = true
 	r.anyRefused.Store(true)
 	r.counts.retries++
-	r.logFailure(t, errorText(why))
+	r.logFailure(t, eval.ErrorText(why))
 }
 
 // logFailure logs only the first of a run of failures.
@@ -288,12 +291,4 @@ func (r *round) logFailure(t *task, text string) {
 	if text != "" && t.state.Error == "" && r.logs.Allow() {
 		r.cfg.Logger.Warn("a rule has failed", "namespace", r.key.Namespace.Name, "group", r.key.Name, "rule", t.Rule.Name, "err", text)
 	}
-}
-
-// errorText is bounded, since an error can quote any labels and is saved with every evaluation.
-func errorText(err error) string {
-	if err == nil {
-		return ""
-	}
-	return strings.ToValidUTF8(fmt.Sprintf("%.2000s", err), "")
 }

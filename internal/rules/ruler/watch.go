@@ -24,16 +24,14 @@ const (
 type watching struct {
 	units      map[uint64]*repair.Unit // by the text of each era; nil if that is no longer kept
 	nextLook   int64
-	lastLate   int64 // the time of the last look that found late samples
-	isQuiet    bool  // a look has found none, quietTime after that
-	notBefore  int64 // for the next pass
-	backOffTo  int64 // likewise, unless isQuiet
+	pace       repair.Pace
+	notBefore  int64 // for the next pass, if the last has failed
 	maxSteps   int   // of the next pass, if one has been too large
 	lateInPass repair.Stretch
 
-	loops     bool // as repair.Unit.ReadsItself says, of loopsIn and loopsUnit
-	loopsIn   *catalog
-	loopsUnit *repair.Unit
+	loop     repair.Loop // that loopUnit is in loopIn
+	loopIn   *catalog
+	loopUnit *repair.Unit
 }
 
 // unitHeldBy returns the unit whose state a rule holds, or nil.
@@ -168,27 +166,12 @@ func (r *round) beginLook(u *repair.Unit, w *watching) repair.Look {
 	_, evaluated := r.progressOf(u)
 	state := r.next.Rules[id]
 	w.units[u.Text()] = u
-	state.Repair = r.withoutSkipped(u, state).Evaluating(u, evaluated)
+	state.Repair = state.Repair.Evaluating(u, evaluated)
 	r.next.Rules[id] = state
 	maps.DeleteFunc(w.units, func(text uint64, _ *repair.Unit) bool {
 		return !slices.ContainsFunc(state.Repair.Eras, func(e repair.Era) bool { return e.Text == text })
 	})
 	return state.Repair.Look(evaluated, func(text uint64) *repair.Unit { return r.earlierUnit(id, text) })
-}
-
-// withoutSkipped bars the times that an edit has made a rule pass over. If its interval goes from 15 s to 1m and back between two
-// evaluations, the times in between were none of its own, and a repair must not add samples there.
-func (r *round) withoutSkipped(u *repair.Unit, state RuleState) repair.State {
-	eras := state.Repair.Eras
-	hasFailed := state.Error != "" && !state.Stalled
-	if len(eras) == 0 || state.SampledAt == 0 || hasFailed {
-		return state.Repair
-	}
-	skipped := repair.Stretch{From: state.SampledAt + 1, To: state.Done - u.Rules[0].Group.Offset}
-	if last := r.earlierUnit(u.Rules[0].ID, eras[len(eras)-1].Text); last != nil && last.HasTimeIn(skipped) {
-		return state.Repair.Bar(skipped)
-	}
-	return state.Repair
 }
 
 // progressOf returns the sample times up to which all of a unit's rules have stored their results, and some rule has evaluated.
@@ -221,21 +204,33 @@ func (r *round) noteChanges(u *repair.Unit, look repair.Look, changes repair.Cha
 
 	w := r.repairs.rules[id]
 	w.lateInPass = w.lateInPass.With(late)
-	if !late.IsEmpty() {
-		w.lastLate = r.now
-	}
-	w.isQuiet = r.now-w.lastLate >= quietTime
+	w.pace.Looked(late, r.now)
 }
 
-// barConflict keeps a repair from replacing the sample that another writer has stored at one of a task's times.
-func (r *round) barConflict(t *task) {
+// noteUnstored tells the repair of a task's times whose results are not stored. Those that the cluster has refused are tried again.
+// Where another writer has stored a sample, the repair must not replace that.
+func (r *round) noteUnstored(t *task) {
 	u := r.unitOf(t.Rule)
-	if u == nil || !errors.Is(t.rejected, eval.ErrConflict) {
+	if u == nil || (t.rejected == nil && t.refusal == nil) {
 		return
 	}
-	if state, ok := r.next.Rules[u.Rules[0].ID]; ok {
-		offset := t.Rule.Group.Offset
-		state.Repair = state.Repair.Bar(repair.Stretch{From: t.Span.At(-1) + 1 - offset, To: t.Span.Last() - offset})
-		r.next.Rules[u.Rules[0].ID] = state
+	id := u.Rules[0].ID
+	state, ok := r.next.Rules[id]
+	if !ok {
+		return
+	}
+	offset := t.Rule.Group.Offset
+	times := repair.Stretch{From: t.Span.At(-1) + 1 - offset, To: t.Span.Last() - offset}
+	switch {
+	case errors.Is(t.rejected, eval.ErrConflict):
+		state.Repair = state.Repair.Bar(times)
+	case t.rejected != nil:
+		state.Repair = state.Repair.Refusing(repair.Stretches{times}, eval.ErrorText(t.rejected))
+	default:
+		state.Repair = state.Repair.Refusing(repair.StepsAt(t.refusedAt, t.Span.Step), eval.ErrorText(t.refusal))
+	}
+	r.next.Rules[id] = state
+	if len(state.Repair.Refused) > 0 {
+		r.repairs.watchingOf(id).pace.Refused(r.now)
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/fault"
@@ -20,7 +22,9 @@ type changeLog struct {
 	changes   []seriesChange
 	revisions map[sampleKey]int
 	floor     int64
-	looked    int // the latest cursor
+	looked    int    // the latest cursor
+	blocked   string // queries with this text are blocked
+	isAtQuota bool   // rules' writes get a 400
 	// beforeRevising runs once, between a pass's last look and its write.
 	beforeRevising func()
 	// afterRepairQuery runs once, when a pass's query has its answer.
@@ -63,6 +67,31 @@ func (w *world) remove(metric string, times repair.Stretch) {
 		}
 	}
 }
+
+func (w *world) blocks(query string) (isBlocked bool) {
+	w.locked(func() { isBlocked = w.blocked != "" && strings.Contains(query, w.blocked) })
+	return isBlocked
+}
+
+// storeWithinQuota lets only stale markers in while the tenant is at its quota.
+func (w *world) storeWithinQuota(all []promql.Series) (rejected []int, err error) {
+	var isAtQuota bool
+	w.locked(func() { isAtQuota = w.isAtQuota })
+	if !isAtQuota {
+		return w.store(all...)
+	}
+	for i, s := range all {
+		if value.IsStaleNaN(s.Floats[0].F) {
+			_, _ = w.store(s) // A marker that meets a sample is not needed.
+		} else {
+			rejected = append(rejected, i)
+			err = errQuota
+		}
+	}
+	return rejected, err
+}
+
+var errQuota = fault.Invalid("the tenant is over its quota")
 
 func (g *gateway) Look(ctx context.Context, _ string, watches []repair.Watch) []repair.Changes {
 	all := make([]repair.Changes, len(watches))
@@ -135,6 +164,9 @@ func (g *gateway) Reviser(string) func(context.Context, []repair.Stream) error {
 			isBarred := func(c seriesChange) bool { return c.isRemoval && labels.Equal(c.series, all[0].Metric) }
 			if f.disksFull || slices.ContainsFunc(g.changes[since:], isBarred) {
 				return errDown
+			}
+			if g.isAtQuota {
+				return errQuota
 			}
 			for _, s := range all {
 				err = cmp.Or(g.revise(s), err)

@@ -33,6 +33,7 @@ import (
 	"harborline.example/tidemark/internal/rules/notify"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/block"
 	"harborline.example/tidemark/internal/tenant/drop"
 )
 
@@ -297,7 +298,7 @@ func (g *gateway) Write(_ context.Context, _ string, all []promql.Series) (rejec
 			instead(all)
 			return errDown
 		}
-		rejected, err = g.store(all...)
+		rejected, err = g.storeWithinQuota(all)
 		return err
 	})
 	return rejected, err
@@ -332,6 +333,9 @@ func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value,
 		}
 		if f.refusedRange == q.Text && q.Step > 0 {
 			return errDown
+		}
+		if g.blocks(q.Text) {
+			return block.ErrBlocked
 		}
 		if f.tooLarge != "" && strings.Contains(q.Text, f.tooLarge) {
 			return fault.Invalid("too many series")

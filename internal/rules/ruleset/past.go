@@ -111,7 +111,9 @@ func (s *labelSearch) inExpr(expr parser.Expr) bool {
 		recorded := s.index.byMetric[e.Name]
 		return len(recorded) == 0 || slices.ContainsFunc(recorded, s.inRule)
 	case *parser.AggregateExpr:
-		if e.Param == nil && !e.Without && !slices.Contains(e.Grouping, s.name) {
+		isListed := slices.Contains(e.Grouping, s.name)
+		keepsAll := e.Param != nil && e.Op != parser.QUANTILE // as topk does; count_values adds a label
+		if !keepsAll && isListed == e.Without {
 			return false
 		}
 	case *parser.Call:

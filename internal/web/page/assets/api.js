@@ -30,7 +30,7 @@
  * @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: string, activeAt: string, value: string,
  *   tenant?: string}} Alert
  * @typedef {{namespace: string, group: string, name: string, query: string, health: string, state?: string, lastError?: string,
- *   lastEvaluation: string, evaluationTime: number, tenant?: string}} Rule
+ *   unrepaired?: string, lastEvaluation: string, evaluationTime: number, tenant?: string}} Rule
  * @typedef {{total_rules: number, failing: number, firing: number, pending: number, rules: Rule[], alerts: Alert[]}} Rules
  * @typedef {{name: string, series: number, bytes: number, samples_per_second: number, queries_per_second: number,
  *   query_seconds_per_second: number, above_quota?: boolean, refusals?: {quota: string, at_ms: number, why: string}[],

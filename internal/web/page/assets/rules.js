@@ -22,8 +22,14 @@ function alertRow({ labels: { alertname, ...labels }, annotations, state, active
 }
 
 /** @param {Rule} r */
+function health(r) {
+  const trouble = r.lastError ?? r.unrepaired;
+  return trouble ? el("small", "error", trouble) : tag(r.state ?? r.health);
+}
+
+/** @param {Rule} r */
 const ruleRow = (r) => [
-  code(r.name), code(`${r.namespace} / ${r.group}`), code(r.query), r.lastError ? el("small", "error", r.lastError) : tag(r.state ?? r.health),
+  code(r.name), code(`${r.namespace} / ${r.group}`), code(r.query), health(r),
   tight(r.health === "unknown" ? "not yet" : moment(Date.parse(r.lastEvaluation))), tight(duration(r.evaluationTime)),
   button("edit", `${r.namespace} ${r.group} ${r.name}`, () => offer(r.query, r.tenant)),
 ];
