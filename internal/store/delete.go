@@ -29,6 +29,7 @@ import (
 	"harborline.example/tidemark/internal/store/remote"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/shardfile"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // A deletion takes its samples out of the files, so reads know nothing of it. It moves what is in memory to a file, rewrites
@@ -120,11 +121,20 @@ func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error
 			}
 			if name := lset.Get(segment.NameLabel); !metrics[name] {
 				metrics[strings.Clone(name)] = true
+				metrics[tenantMark(tenant.OfMetric(name))] = true
+				metrics[anyTenantMark] = true
 			}
 			return true
 		}
 		picks := func(s *Series) bool { return !found[s.key] && (!d.OnlyKept || isKept(s.Labels())) && chosen(s) }
-		stored, err := keysWhere(sh.Selection(search.shared, d.MinT, d.MaxT).in(t), picks)
+		takes := func(s *Series) bool {
+			isPicked := picks(s)
+			if isPicked {
+				r.Taken.Add(s.key, s.Labels(), r.Range)
+			}
+			return isPicked
+		}
+		stored, err := keysWhere(sh.Selection(search.shared, d.MinT, d.MaxT).in(t), takes)
 		if err != nil {
 			return nil, err
 		}
@@ -141,6 +151,9 @@ func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error
 		for _, k := range held {
 			paired[k] = true
 		}
+	}
+	if len(paired) > 0 { // Their tentative samples are in no file.
+		r.Taken = segment.Taken{}
 	}
 	r.Keys = slices.Collect(maps.Keys(paired))
 	r.Metrics = segment.MetricSetOf(slices.Collect(maps.Keys(metrics))...)
@@ -342,7 +355,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 		sh.fence = fence
 		sh.noteDeleter(pos, d)
 		removed := segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}
-		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, ID: d.ID, Range: removed, Metrics: r.Metrics}, sh.floor)
+		sh.deletions = sh.deletions.With(shardfile.Deletion{Index: pos.Index, ID: d.ID, Range: removed, Metrics: r.Metrics, Taken: r.Taken}, sh.floor)
 		sh.deleteBesideSamples(d)
 		if d.OnlyKept { // A suspicion may be about the shard's own series.
 			return
@@ -375,6 +388,9 @@ func (sh *Shard) remove(pos cluster.Position, d batch.Deletion, r *segment.Remov
 	_, err := sh.Checkpoint()
 	if err == nil {
 		err = sh.rewriteFiles(sh.ctx, d, r)
+	}
+	if err == nil {
+		err = sh.wrap(sh.narrowTaken(r))
 	}
 	if err == nil {
 		err = sh.wrap(sh.swapIn(pos, &d, r, record))

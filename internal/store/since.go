@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -68,19 +69,80 @@ func (sh *Shard) DeletedSince(ms []*labels.Matcher, since cluster.Position) (ran
 	if !isHeld {
 		return []segment.Range{{MinT: math.MinInt64, MaxT: math.MaxInt64}}
 	}
-	metric, isNamed := segment.MetricOf(ms)
 	for _, d := range slices.Backward(all) {
 		if d.Index <= since.Index {
 			break
 		}
-		if isNamed && !d.Metrics.MayHave(metric) {
+		if d.Unseen || !mayHaveMetricOf(d.Metrics, ms) || !sh.recent.Load().mayHaveSelected(d.Index, ms) {
 			continue
 		}
-		if !d.Unseen && sh.recent.Load().mayHaveSelected(d.Index, ms) {
+		if d.Taken.Bytes == 0 {
 			ranges = append(ranges, d.Range)
 		}
+		ranges = append(ranges, joinRanges(d.Taken.From(ms))...)
 	}
 	return ranges
+}
+
+// joinRanges returns the same times in order, with no overlaps.
+func joinRanges(all []segment.Range) (joined []segment.Range) {
+	all = slices.DeleteFunc(all, func(r segment.Range) bool { return r.MinT > r.MaxT })
+	slices.SortFunc(all, func(a, b segment.Range) int { return cmp.Compare(a.MinT, b.MinT) })
+	for _, r := range all {
+		if last := len(joined) - 1; last >= 0 && r.MinT <= joined[last].MaxT {
+			joined[last].MaxT = max(joined[last].MaxT, r.MaxT)
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}
+
+// A deletion's set of metrics also has a mark of each of their tenants, if it has anyTenantMark. No metric has such a name.
+const anyTenantMark = "\xff"
+
+func tenantMark(id tenant.ID) string { return anyTenantMark + "tenant " + string(id) }
+
+func mayHaveMetricOf(deleted segment.MetricSet, ms []*labels.Matcher) bool {
+	if metric, isNamed := segment.MetricOf(ms); isNamed {
+		return deleted.MayHave(metric)
+	}
+	return !deleted.MayHave(anyTenantMark) || deleted.MayHave(tenantMark(tenant.OfSelector(ms)))
+}
+
+// narrowTaken cuts the ranges of r.Taken down to the samples that the files are about to lose. The caller holds compacting, and
+// has completed sh.rewrite.
+func (sh *Shard) narrowTaken(r *segment.Removal) error {
+	var touched []*shardfile.File
+	whole := segment.NoTimes()
+	files, _, err := sh.view()
+	if err != nil {
+		return err
+	}
+	for _, f := range files {
+		if sh.rewrite.files[f].seg != nil {
+			touched = append(touched, f)
+			whole = segment.Range{MinT: min(whole.MinT, f.MinT), MaxT: max(whole.MaxT, f.Newest())}
+		}
+	}
+	clip := func(span segment.Range) segment.Range {
+		return segment.Range{MinT: max(span.MinT, r.MinT), MaxT: min(span.MaxT, r.MaxT)}
+	}
+	if r.Taken.Rest != nil { // Looking each of those up would keep the shard waiting.
+		r.Taken.Rest.Range = clip(whole)
+	}
+	for i, s := range r.Taken.Named {
+		span := segment.NoTimes()
+		for _, stream := range r.Variants(s.Key) {
+			for _, f := range touched {
+				if err := f.Span(stream, &span); err != nil {
+					return f.Wrap(err)
+				}
+			}
+		}
+		r.Taken.Named[i].Range = clip(span)
+	}
+	return nil
 }
 
 // mayHaveSelected reports whether the deletion at an index may have had series in common with a selector. r may be nil.

@@ -3,6 +3,7 @@ package store_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -13,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 func TestARuleHearsOfLateSamplesButNotOfTimelyOnes(t *testing.T) {
@@ -93,4 +95,58 @@ func TestKnownADeletionOfOtherSeriesOfItsInputBarsARepairAfterARestart(t *testin
 		broken = fmt.Errorf("series that the shard has never had are said to have lost %v", ranges)
 	}
 	knownbug.Open(t, "other-deletion-bars-repair", broken)
+}
+
+func TestARuleHearsOnlyOfWhatADeletionTook(t *testing.T) {
+	sh := storetest.New(t)
+	ones := []float64{1, 1, 1}
+	sh.AppendAll(labels.FromStrings("__name__", "m", "job", "test", "env", "dev"), []int64{500, 600, 700}, ones)
+	sh.AppendAll(labels.FromStrings("__name__", "m", "job", "test", "env", "prod"), []int64{10, 20, 30}, ones)
+	sh.AppendAll(labels.FromStrings("__name__", "m", "job", "api", "env", "stage"), []int64{10, 500, 900}, ones)
+	since := sh.Position()
+	d := batch.Deletion{Selectors: [][]*labels.Matcher{matchersOf(t, `{job="test"}`)}, MinT: 15, MaxT: math.MaxInt64}
+	sh.Entry(batch.Stamp{}.Append(nil, d.Append(nil)))
+	require.Equal(t, []segment.Range{{MinT: 15, MaxT: 30}, {MinT: 500, MaxT: 700}}, sh.DeletedSince(matchersOf(t, `m`), since))
+	require.Equal(t, []segment.Range{{MinT: 15, MaxT: 30}}, sh.DeletedSince(matchersOf(t, `m{env!="dev"}`), since))
+	require.Empty(t, sh.DeletedSince(matchersOf(t, `m{env="stage"}`), since))
+}
+
+func TestARuleHearsOfEverySeriesOfALargeDeletion(t *testing.T) {
+	const pods = 2000
+	sh := storetest.New(t)
+	for pod := range int64(pods) {
+		sh.Append(labels.FromStrings("__name__", "m", "job", "test", "env", "dev", "pod", fmt.Sprint(pod)), 1000+pod, 1)
+	}
+	sh.Flush()
+	sh.Append(labels.FromStrings("__name__", "m", "job", "api"), 1e6, 1)
+	since := sh.Position()
+	d := batch.Deletion{Selectors: [][]*labels.Matcher{matchersOf(t, `{job="test"}`)}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+	sh.Entry(batch.Stamp{}.Append(nil, d.Append(nil)))
+	require.Empty(t, sh.DeletedSince(matchersOf(t, `m{env="prod"}`), since))
+	for pod := int64(0); pod < pods; pod += 7 {
+		ranges := sh.DeletedSince(matchersOf(t, fmt.Sprintf(`m{pod="%d"}`, pod)), since)
+		require.True(t, slices.ContainsFunc(ranges, func(r segment.Range) bool { return r.Overlaps(1000+pod, 1000+pod) }), pod)
+		require.Less(t, ranges[len(ranges)-1].MaxT, int64(1e6))
+	}
+}
+
+func TestAnotherTenantsDeletionBarsNoRepairAfterARestart(t *testing.T) {
+	sh := storetest.New(t)
+	stored := func(id tenant.ID, selector string) []*labels.Matcher {
+		ms, err := id.Select(matchersOf(t, selector))
+		require.NoError(t, err)
+		return ms
+	}
+	named := stored("billing", "load")
+	name, _ := segment.MetricOf(named)
+	sh.AppendAll(labels.FromStrings("__name__", name), []int64{10, 20, 30}, []float64{1, 1, 1})
+	d := batch.Deletion{Selectors: [][]*labels.Matcher{named}, MinT: 15, MaxT: 25}
+	sh.Entry(batch.Stamp{}.Append(nil, d.Append(nil)))
+	sh.Flush()
+	sh.Reopen()
+	for _, selector := range []string{`{__name__=~"lo.*"}`, `{job="api"}`} {
+		require.Empty(t, sh.DeletedSince(stored("shop", selector), cluster.Position{}), selector)
+		require.Empty(t, sh.DeletedSince(stored(tenant.Default, selector), cluster.Position{}), selector)
+		require.NotEmpty(t, sh.DeletedSince(stored("billing", selector), cluster.Position{}), selector)
+	}
 }

@@ -20,6 +20,7 @@ type Removal struct {
 	Keys []Key // ascending
 	Range
 	Metrics MetricSet // of those series
+	Taken   Taken     // likewise
 }
 
 // A MetricSet holds the hashes of some metrics' names, eight bytes each and in order. It is stored after a deletion, when the

@@ -16,6 +16,7 @@ type Deletion struct {
 	segment.Range
 	Unseen  bool              // it cleared the hidden remains of a metric, so no answer has changed
 	Metrics segment.MetricSet // that may have lost samples
+	Taken   segment.Taken     // is known only for the latest, and not after a restart
 }
 
 // Touches reports whether the deletion may have changed a file of some extent.
@@ -67,10 +68,21 @@ func (ds Deletions) Has(id uint64) bool {
 // deletionsKept are remembered even if their times are past retention, since another try of one may still arrive.
 const deletionsKept = 256
 
+// takenKept is the memory of all Deletion.Taken in a list.
+const takenKept = 256 << 10
+
 // With returns the list with one more.
 func (ds Deletions) With(d Deletion, floor int64) Deletions {
 	old := max(len(ds)-deletionsKept, 0)
-	return slices.Concat(slices.DeleteFunc(slices.Clone(ds[:old]), func(d Deletion) bool { return d.MaxT < floor }), ds[old:], Deletions{d})
+	ds = slices.Concat(slices.DeleteFunc(slices.Clone(ds[:old]), func(d Deletion) bool { return d.MaxT < floor }), ds[old:], Deletions{d})
+	bytes := 0
+	for i := range slices.Backward(ds) {
+		bytes += ds[i].Taken.Bytes
+		if bytes > takenKept {
+			ds[i].Taken = segment.Taken{}
+		}
+	}
+	return ds
 }
 
 // One of these begins each deletion in a checkpoint's state. Up to 0.3.0 the pairs followed them, with marks from 0 to 4.
