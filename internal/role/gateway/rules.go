@@ -22,6 +22,7 @@ import (
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/rules/ruleapi"
 	"harborline.example/tidemark/internal/rules/ruler"
+	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -60,6 +61,7 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 	})
 	past := history.New(history.Config{
 		Evaluator: evaluator, Writer: c, Floor: floor, Now: r.Now, Contain: r.Contain, Memory: memory, StreamLabel: batch.StreamLabel,
+		NewRepairs: func(groups []*ruleset.Group) history.Repairs { return r.NewBackfill(groups) },
 	})
 	reserved := func() [2]string { return c.agent.Map().ReservedTenants() }
 	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, Budget: p.Budget, CheckFresh: c.checkFresh, ReservedTenants: reserved, Level: c.Level}.Mount(handler)

@@ -1,9 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"harborline.example/tidemark/internal/rules/repair"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
@@ -49,15 +51,21 @@ func (p *Past) Backfill(ctx context.Context, groups []*ruleset.Group, ns ruleset
 	if err != nil {
 		return out, err
 	}
-	fillers, err := p.fillAll(ctx, planned, func(u *unit) bool { return !isSkipped(u.rules[0]) })
-	if err != nil {
+	repairs := p.repairsOf(groups)
+	fillers, err := p.fillAll(ctx, planned, func(u *unit) bool { return !isSkipped(u.rules[0]) }, repairs)
+	if err = cmp.Or(err, handOverTo(ctx, repairs)); err != nil {
 		return out, err
 	}
 	fillers = slices.DeleteFunc(fillers, func(f *filler) bool { return !f.writes })
 	if err := p.joinLive(ctx, fillers, progress, live); err != nil {
 		return out, err
 	}
+	unrepaired, err := repairs.Await(ctx)
+	if err != nil {
+		return out, err
+	}
 	for _, f := range fillers {
+		f.fail(unrepaired[f.rules[0]])
 		leftOut := f.reported()
 		for _, fill := range f.fills {
 			fill.LeftOut = leftOut
@@ -68,7 +76,7 @@ func (p *Past) Backfill(ctx context.Context, groups []*ruleset.Group, ns ruleset
 }
 
 // fillAll fills the units for which writes is true. Of the others it only finds what they lack.
-func (p *Past) fillAll(ctx context.Context, planned *plan, writes func(*unit) bool) ([]*filler, error) {
+func (p *Past) fillAll(ctx context.Context, planned *plan, writes func(*unit) bool, repairs Repairs) ([]*filler, error) {
 	fillers := make([]*filler, len(planned.units))
 	return fillers, p.each(ctx, len(fillers), func(ctx context.Context, i int) error {
 		u := planned.units[i]
@@ -76,7 +84,7 @@ func (p *Past) fillAll(ctx context.Context, planned *plan, writes func(*unit) bo
 			return err
 		}
 		fillers[i] = &filler{Past: p, unit: u, writes: writes(u), late: Stretch{From: latest, To: earliest}, pairedUntil: earliest}
-		if err := fillers[i].run(ctx, planned.index); err != nil {
+		if err := fillers[i].runFor(ctx, planned.index, repairs); err != nil {
 			return err
 		}
 		close(u.finished)
@@ -95,6 +103,7 @@ type filler struct {
 	blocked stretches // where its windows are not whole
 	leftOut stretches
 	edge    edge
+	first   repair.Stretches // the times whose first results it has stored
 
 	beforeOwn stretches // the times that a stored sample with one of its own times follows, within its lag
 	late      Stretch   // from the first event that live evaluation saw late to the last

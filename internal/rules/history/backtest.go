@@ -84,7 +84,7 @@ func (p *Past) checkInputs(ctx context.Context, planned *plan) error {
 			u.wanted.From = latest
 		}
 	}
-	_, err := p.fillAll(ctx, planned, func(*unit) bool { return false })
+	_, err := p.fillAll(ctx, planned, func(*unit) bool { return false }, noRepairs{})
 	for _, u := range planned.units {
 		u.lacking = slices.DeleteFunc(u.lacking, func(s Stretch) bool { return s.From > u.wanted.To-onTheirWay })
 	}

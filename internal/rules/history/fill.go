@@ -177,6 +177,7 @@ func (f *filler) fill(ctx context.Context, s Stretch, followsForeign bool) (open
 			return err
 		}
 		waiting = stillWaiting
+		f.noteFirst(b, steps[1:])
 		for _, done := range steps[1:] {
 			if len(done.computed) > 0 {
 				f.labelled.own.add(Stretch{From: done.at, To: done.at}, b.Step)

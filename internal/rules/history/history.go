@@ -3,7 +3,7 @@
 //
 //  1. A time is evaluated only if each window that it reads is whole: within retention, and filled by the rules that it reads.
 //  2. A stretch that something else has evaluated is left alone, whatever labels it gave, and also where its result was empty.
-//  3. A rule sees what it would have seen live, and its series end where they would have.
+//  3. A rule sees what it would have seen live, or a recording rule in its repair. Its series end where they would have.
 //  4. Each stretch that is left out, and each rejected write, is reported.
 //
 // Nothing is remembered between runs. The stored samples say what is left to do, so a run may be interrupted anywhere.
@@ -35,6 +35,8 @@ type Config struct {
 	Memory    int64              // the gateway's
 	// StreamLabel is the label by which Writer takes a series for a replica's.
 	StreamLabel string
+	// NewRepairs, if set, takes all groups of a tenant.
+	NewRepairs func([]*ruleset.Group) Repairs
 }
 
 // Past runs a gateway's backfills and backtests.

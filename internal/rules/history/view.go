@@ -18,14 +18,14 @@ type view struct {
 	unit *unit
 	// These are the rules of its group that it reads up to its own time. Live, only the earlier ones have written by then.
 	earlier, later []*ruleset.Rule
-	readsAhead     bool // by a negative offset, or by @
+	readsAhead     bool // an alerting rule, by a negative offset or by @. A recording rule's repair sees those samples.
 }
 
 func (v *view) add(w ruleset.Window, sources []*ruleset.Rule) {
 	if w.End < 0 && !w.Pinned {
 		return
 	}
-	v.readsAhead = v.readsAhead || w.End > 0
+	v.readsAhead = v.readsAhead || (w.End > 0 && v.rule.Alerting)
 	for _, source := range sources {
 		if source.Precedes(v.rule) {
 			v.earlier = append(v.earlier, source)
@@ -90,6 +90,8 @@ func (v viewAt) until(series labels.Labels) int64 {
 	switch {
 	case slices.ContainsFunc(v.later, owns):
 		return v.at - 1
+	case !v.rule.Alerting:
+		return latest
 	case slices.ContainsFunc(v.earlier, owns):
 		return v.at
 	}

@@ -24,6 +24,8 @@ type State struct {
 	Barred Stretches `json:"barred,omitempty"`
 	// GivenUp holds the times that were due, and will get no repair. It is only shown.
 	GivenUp Stretch `json:"given_up,omitzero"`
+	// Backfill is the number of the latest backfill whose times the Eras have.
+	Backfill int64 `json:"backfill,omitempty"`
 }
 
 // An Era lasts until the next begins.
@@ -80,10 +82,10 @@ func (s State) timesOf(era int) Stretch {
 func (s State) Due() Stretches { return s.repairable(Stretches{}.With(s.DueHull).Without(s.NotDue)) }
 
 func (s State) repairable(times Stretches) Stretches {
-	if len(s.Eras) == 0 {
+	if len(times) == 0 {
 		return nil
 	}
-	return times.Within(Stretch{s.Eras[0].From, math.MaxInt64}).Without(s.Barred)
+	return times.Intersection(s.withText()).Without(s.Barred)
 }
 
 func (s State) withDue(due Stretches) State {

@@ -79,6 +79,9 @@ func (set Stretches) Without(other Stretches) (left Stretches) {
 	return left
 }
 
+// Intersection returns the times that both sets have.
+func (set Stretches) Intersection(other Stretches) Stretches { return set.Without(set.Without(other)) }
+
 // Within returns the times that lie in a stretch.
 func (set Stretches) Within(bounds Stretch) (inside Stretches) {
 	for _, s := range set {

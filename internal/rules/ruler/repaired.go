@@ -39,13 +39,17 @@ func (r *round) recordedInputs(rule *ruleset.Rule) (inputs []recordedInput) {
 // repairedUntil returns the time up to which the stored samples of some rules are what their expressions give. It asks the shards
 // with each rule's own cursor, so it also counts the late samples that the rule has not heard of. ok is false if they do not answer.
 func (r *round) repairedUntil(ctx context.Context, inputs []recordedInput) (until int64, ok bool) {
+	return repairedUntil(inputs, func(watches []repair.Watch) []repair.Changes { return r.askShards(ctx, watches) })
+}
+
+func repairedUntil(inputs []recordedInput, ask func([]repair.Watch) []repair.Changes) (until int64, ok bool) {
 	looks := make([]repair.Look, len(inputs))
 	watches := make([]repair.Watch, len(inputs))
 	for i, in := range inputs {
 		looks[i] = in.state.Look(in.evaluated, func(uint64) *repair.Unit { return in.unit })
 		watches[i] = looks[i].Watch
 	}
-	answers := r.askShards(ctx, watches)
+	answers := ask(watches)
 	if len(answers) < len(watches) {
 		return 0, false
 	}

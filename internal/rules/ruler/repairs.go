@@ -27,9 +27,10 @@ const (
 
 // repairs is a worker's part in package repair. Passes run beside the rounds, so that no alert waits for one.
 type repairs struct {
-	units map[*ruleset.Group]map[uint64]*repair.Unit
-	rules map[uint64]*watching // by the ID of the rule that holds the state
-	job   *repairJob           // that is running, or whose outcomes have not been taken
+	units  map[*ruleset.Group]map[uint64]*repair.Unit
+	rules  map[uint64]*watching // by the ID of the rule that holds the state
+	job    *repairJob           // that is running, or whose outcomes have not been taken
+	filled filledGroups
 }
 
 // repairJob is some passes of one group, which are made one after the other.

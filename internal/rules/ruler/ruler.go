@@ -125,6 +125,7 @@ type Ruler struct {
 	anyRefused atomic.Bool
 
 	edited       atomic.Bool // a namespace has changed since compiled was made
+	backfilled   atomic.Bool // a register of backfills has changed since the workers were last woken
 	compileNow   chan struct{}
 	compiling    chan struct{} // held while compiled is made
 	compiled     atomic.Pointer[catalog]
@@ -158,6 +159,9 @@ func New(cfg Config) *Ruler {
 		if strings.HasPrefix(key, namespacePrefix) {
 			r.edited.Store(true)
 			pulse.Wake(r.compileNow)
+		}
+		if strings.HasPrefix(key, filledPrefix) {
+			r.backfilled.Store(true)
 		}
 	})
 	r.notifier = notify.New(notify.Config{URLs: cfg.Alertmanagers, Batches: r.batches, Client: cfg.Client, Logger: cfg.Logger, Registerer: cfg.Registerer})
@@ -203,7 +207,7 @@ func (r *Ruler) keepWorkers(ctx context.Context) {
 	defer running.Wait()
 	for tick := 0; pulse.Sleep(ctx, schedule.Tick); tick++ {
 		c := r.catalog()
-		edited := c != known
+		edited := r.backfilled.Swap(false) || c != known
 		known = c
 		if edited || tick%ticksPerSweep == 0 {
 			deleted = r.deletedGroups(c)

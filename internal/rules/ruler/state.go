@@ -23,6 +23,7 @@ const (
 	replacedPrefix  = "replaced/"            // and a ruleset.Namespace: a list of Edition
 	statePrefix     = "state/"               // and a ruleset.Key: a State
 	partPrefix      = "part/"                // and a ruleset.Key, a State.Writer and a number: a piece of a State
+	filledPrefix    = "filled/"              // and a ruleset.Key: a list of filledGroup
 	uptimeKey       = "uptime"               // a schedule.Uptime
 
 	maxDecodedBytes = 512 << 20

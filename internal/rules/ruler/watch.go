@@ -129,6 +129,7 @@ func (r *round) lookBeforeStage(ctx context.Context, stage []*ruleset.Rule, task
 		if u == nil {
 			continue
 		}
+		r.adoptBackfills(ctx, u)
 		w := r.repairs.watchingOf(rule.ID)
 		isEdited := w.units[u.Text()] == nil
 		if !isRunning[rule] && !isEdited && r.now < w.nextLook {
