@@ -99,11 +99,13 @@ type filler struct {
 	writes bool
 	output output
 
-	fills   []Fill    // by rule
-	blocked stretches // where its windows are not whole
-	leftOut stretches
-	edge    edge
-	first   repair.Stretches // the times whose first results it has stored
+	fills        []Fill    // by rule
+	blocked      stretches // where its windows are not whole
+	leftOut      stretches
+	edge         edge
+	first        repair.Stretches // the times whose first results it has stored
+	covered      repair.Stretches // by the repair, when it began
+	leftToRepair repair.Stretches
 
 	beforeOwn stretches // the times that a stored sample with one of its own times follows, within its lag
 	late      Stretch   // from the first event that live evaluation saw late to the last

@@ -9,7 +9,7 @@ import (
 )
 
 // displacement is how long after its time a result is stored if a stale marker has that time, as when an earlier evaluation
-// lacked its inputs. Nothing stored can be replaced. Backfills and backtests read a displaced result at its own time.
+// lacked its inputs, and no repair covers it. Backfills and backtests read a displaced result at its own time.
 const displacement = 1
 
 // putBack returns a series in which each displaced result has taken its marker's place, and the times of those.
@@ -55,7 +55,7 @@ func (f *filler) writeDisplaced(ctx context.Context, b *batch, steps []step) err
 			continue
 		}
 		for hash, sample := range s.computed {
-			if s.needs(hash) && now[i+1].stored[hash].IsEmpty() {
+			if s.needs(hash) && now[i+1].stored[hash].IsEmpty() && !f.leavesToRepair(s.at) {
 				f.noteDisplaced(s.at)
 				sample.T += displacement
 				w.add(hash, sample)
@@ -78,6 +78,9 @@ func (f *filler) writeOrDisplace(ctx context.Context, samples []sample) error {
 	}
 	for _, i := range conflicts {
 		s := samples[i]
+		if f.leavesToRepair(s.T) {
+			continue
+		}
 		f.noteDisplaced(s.T)
 		s.T += displacement
 		second.add(uint64(i), s)

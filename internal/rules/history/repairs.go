@@ -14,7 +14,7 @@ const handOverTimeout = 30 * time.Second
 
 // Repairs takes over the times that one backfill fills, as ruler.Backfill does.
 type Repairs interface {
-	Begin(context.Context, *ruleset.Rule)
+	Begin(context.Context, *ruleset.Rule) (covered repair.Stretches)
 	Note(*ruleset.Rule, repair.Stretches)
 	HandOver(context.Context) error
 	Await(context.Context) (unrepaired map[*ruleset.Rule]error, _ error)
@@ -22,7 +22,7 @@ type Repairs interface {
 
 type noRepairs struct{}
 
-func (noRepairs) Begin(context.Context, *ruleset.Rule)                   {}
+func (noRepairs) Begin(context.Context, *ruleset.Rule) repair.Stretches  { return nil }
 func (noRepairs) Note(*ruleset.Rule, repair.Stretches)                   {}
 func (noRepairs) HandOver(context.Context) error                         { return nil }
 func (noRepairs) Await(context.Context) (map[*ruleset.Rule]error, error) { return nil, nil }
@@ -46,12 +46,12 @@ func (f *filler) runFor(ctx context.Context, index ruleset.Index, repairs Repair
 		return f.run(ctx, index)
 	}
 	for _, r := range f.rules {
-		repairs.Begin(ctx, r)
+		f.covered = repairs.Begin(ctx, r) // Twins share that.
 	}
 	err := f.run(ctx, index)
 	// A repair knows nothing of a pair's history, of displaced results, or of events that an earlier evaluation saw late.
 	special := slices.Concat(f.displaced, stretches{f.late, {From: earliest, To: f.pairedUntil}})
-	times := f.first
+	times := f.first.With(f.leftToRepair...)
 	for _, s := range special {
 		times = times.Without(repair.Stretches{}.With(repair.Stretch{From: s.From, To: s.To + f.grid.Interval - 1}))
 	}
@@ -73,4 +73,14 @@ func (f *filler) noteFirst(b *batch, steps []step) {
 		}
 	}
 	f.first = f.first.With(first...)
+}
+
+// leavesToRepair reports whether the repair will replace the stale marker that has taken a result's time. A displaced result
+// would then stand beside that revision.
+func (f *filler) leavesToRepair(at int64) bool {
+	if len(f.covered.Within(repair.Stretch{From: at, To: at})) == 0 {
+		return false
+	}
+	f.leftToRepair = f.leftToRepair.With(repair.Stretch{From: at, To: at + f.grid.Interval - 1})
+	return true
 }

@@ -48,6 +48,16 @@ func (s State) Adopting(f Filled, l Look, c Changes, evaluated int64) (_ State, 
 	return s, late
 }
 
+// Covered returns the times that repairs keep equal to what a unit gives. It takes the last time that has been evaluated.
+func (s State) Covered(u *Unit, evaluated int64) (covered Stretches) {
+	for i, era := range s.Eras {
+		if era.Text == u.text {
+			covered = covered.With(s.timesOf(i).within(Stretch{evaluated - Reach, evaluated}))
+		}
+	}
+	return covered.Without(s.Barred.With(s.GivenUp))
+}
+
 // withText returns the times that some text has evaluated, or will.
 func (s State) withText() Stretches {
 	var all []Stretch

@@ -60,16 +60,19 @@ func (b *Backfill) unitOf(rule *ruleset.Rule) *repair.Unit {
 	return b.units[rule.Group][rule.ID]
 }
 
-// Begin must precede a rule's first query. If the shards do not answer, all that they have ever got will count as late.
-func (b *Backfill) Begin(ctx context.Context, rule *ruleset.Rule) {
+// Begin must precede a rule's first query. It returns the times that the repair covers already.
+func (b *Backfill) Begin(ctx context.Context, rule *ruleset.Rule) (covered repair.Stretches) {
 	if b.ruler.Level() < level.Grown {
-		return
+		return nil
 	}
-	watch := repair.Filled{}.Look(b.unitOf(rule)).Watch
-	cursor := b.ruler.lookOnce(ctx, rule.Group.Key.Namespace.Tenant, []repair.Watch{watch})[0].Cursor
+	u := b.unitOf(rule)
+	// If the shards do not answer, the cursor is empty. All that they have ever got will then count as late.
+	cursor := b.ruler.lookOnce(ctx, rule.Group.Key.Namespace.Tenant, []repair.Watch{repair.Filled{}.Look(u).Watch})[0].Cursor
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.cursors[rule] = cursor
+	state := b.ruler.savedState(rule.Group.Key).Of(u.Rules[0])
+	return state.Repair.Covered(u, state.Done-rule.Group.Offset)
 }
 
 // Note takes the times at which the backfill has stored a rule's first results, which may have been empty.

@@ -137,3 +137,20 @@ func TestARepairLeavesTheTimesThatABackfillHasLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestABackfillAndARepairFillAHoleOnce(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load(`groups: [{name: g, interval: 10m, rules: [{record: n, expr: count(load)}]}]`)
+		g.sendLoad("a", 1, -3*time.Hour, -90*time.Minute)
+		g.sendLoad("a", 1, -time.Hour, time.Hour)
+		g.mustBackfill(2 * time.Hour)
+		before := len(g.samples("n{}"))
+		g.sendLoad("a", 1, -2*time.Hour, -50*time.Minute)
+		g.mustBackfill(110 * time.Minute)
+		samples := g.samples("n{}")
+		require.Greater(t, len(samples), before)
+		for i, p := range samples[1:] {
+			require.EqualValues(t, 600_000, p.T-samples[i].T)
+		}
+	})
+}

@@ -192,7 +192,7 @@ func TestRecordedSamplesEndAsTheQueryGivesThemWhateverAnOperatorDoes(t *testing.
 		}
 		for _, p := range w.samples("kept{}") {
 			if p.F < 100 { // Only a rule that was held up for minutes can have come after a deletion.
-				require.True(t, w.wasRemovedBefore("doomed{}", "kept{}", p.T), "a deletion has changed the sample at %d", p.T)
+				require.True(t, w.wasRemovedBefore("doomed", "kept", p.T), "a deletion has changed the sample at %d", p.T)
 			}
 		}
 	})
@@ -203,10 +203,10 @@ func (w *world) wasRemovedBefore(input, result string, at int64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, c := range w.changes {
-		if c.isRemoval && nameOf(c.series) == input && c.times.To >= at-5000 {
+		if c.isRemoval && c.series.Get("__name__") == input && c.times.To >= at-5000 {
 			return true
 		}
-		if nameOf(c.series) == result && c.times.From >= at {
+		if c.series.Get("__name__") == result && c.times.From >= at {
 			return false
 		}
 	}
