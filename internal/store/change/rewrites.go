@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"unsafe"
 
 	"harborline.example/tidemark/internal/store/segment"
 )
@@ -206,10 +205,4 @@ func (rs *Rewrites) hasDropped() bool {
 		}
 	}
 	return false
-}
-
-// Bytes returns about the memory that rs takes.
-func (rs *Rewrites) Bytes() int64 {
-	const perNote, perList = unsafe.Sizeof(Note{}) * 5 / 4, unsafe.Sizeof(list{}) + 32
-	return int64(rs.count)*int64(perNote) + int64(len(rs.metrics))*int64(perList)
 }

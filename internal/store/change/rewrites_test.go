@@ -82,7 +82,7 @@ func TestRewritesCoverAPlainLogWhateverTheirRoom(t *testing.T) {
 		for i := range uint64(keepSweeps + 1) {
 			rs.Sweep(12_001 + i)
 		}
-		require.Zero(t, rs.Bytes())
+		require.Empty(t, rs.metrics)
 	}
 }
 
