@@ -25,7 +25,7 @@ func datings() map[string][]string {
 	return map[string][]string{
 		"the time is a sample's or an operator's, and no clock's": {
 			"role/controller/leader settleDate", "store/claims endOtherVersions", "write/otlp Exemplars", "write/otlp addPoints",
-			"write/otlp mendClaims", "store/claims Forgotten",
+			"write/otlp mendClaims", "write/otlp newVersions", "store/claims Forgotten",
 		},
 		"the time is the one that most nodes agree on": {
 			"bucket summarize", "bucket/uploader now", "register Next", "role/controller/leader noteUntagged",
