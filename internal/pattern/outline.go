@@ -25,6 +25,8 @@ type Outline struct {
 	Prefixes []string
 	// Prefix is a beginning of them all, or empty.
 	Prefix string
+	// Bounds is nil unless the matcher is from Between.
+	Bounds *Bounds
 }
 
 // OutlineOf returns the outline of any matcher. It compiles the expression if need be.

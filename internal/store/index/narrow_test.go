@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/pattern"
 )
 
 const podsOfService = 3
@@ -50,6 +51,35 @@ func TestSelectingOneServiceOfAMeshLooksOnlyAtItsRows(t *testing.T) {
 		want := slices.DeleteFunc(slices.Clone(m.Slots), func(slot uint32) bool { return !labels.Selector(ms).Matches(src.lsets[slot]) })
 		require.Len(t, want, podsOfService*lane.Count/2)
 		checkSelect(t, m, src, ms, []string{"le"}, want, "a mesh")
+	}
+}
+
+// A stream selects each of its pages so. If that looked at all values, a large metric would take the square of its size.
+func TestSelectingBetweenBoundsLooksOnlyAtTheirValues(t *testing.T) {
+	const wanted = 100
+	for _, series := range []int{5000, 50_000} {
+		m, src := new(Metric), new(model)
+		id := func(i int) string { return fmt.Sprintf("é%06d", i) }
+		for i := range series {
+			m.Add(src.add(i, labels.FromStrings("id", id(i*7919%series), "job", "api")))
+		}
+		ms := []*labels.Matcher{
+			labels.MustNewMatcher(labels.MatchEqual, "job", "api"),
+			labels.MustNewMatcher(labels.MatchRegexp, "id", "é00.*"),
+			pattern.Between("id", pattern.Bounds{Low: id(1950), High: id(1950 + wanted - 1)}),
+		}
+		var ts Trials
+		for attempt := 0; attempt == 0 || ts.Pending(); attempt++ { // The first attempts sort the values.
+			ts.Run(func() bool { return false })
+			ts.Work = 0
+			ts.Begin(false)
+			m.Select(nil, ms, src, &ts)
+		}
+		require.LessOrEqual(t, ts.Work, 6*wanted, "of %d series", series)
+
+		want := slices.DeleteFunc(slices.Clone(m.Slots), func(slot uint32) bool { return !labels.Selector(ms).Matches(src.lsets[slot]) })
+		require.Len(t, want, wanted)
+		checkSelect(t, m, src, ms, []string{"job"}, want, "bounds")
 	}
 }
 

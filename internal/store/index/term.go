@@ -52,6 +52,8 @@ func (t *term) guessEffort() int {
 		return int(t.bases.chain(code).count + t.lanes.chain(code).count)
 	case o.Listed:
 		return len(o.Values) * rowsEach
+	case o.Bounds != nil: // They are those of a page of a stream, which is narrower than the selector.
+		return 1
 	case o.Prefixes != nil:
 		return min(len(o.Prefixes)+maxUnsorted, t.len()) + rowsEach
 	}
@@ -64,6 +66,10 @@ func (t *term) narrow(limit int, ts *Trials) {
 	switch {
 	case o.Listed && len(o.Values) <= min(limit, t.len()):
 		t.lookUp(limit, ts)
+	case o.Bounds != nil:
+		if codes, ok := t.within(*o.Bounds, limit, ts); ok {
+			t.resolve(codes, false)
+		}
 	case o.Prefixes != nil && !o.Negated && len(o.Prefixes)+maxUnsorted <= limit:
 		if codes, ok := t.withPrefixes(o, limit, ts); ok {
 			t.try(codeSet{more: codes}, ts)

@@ -39,11 +39,15 @@ func (q *query) page(req *shardapi.PageRequest) (*shardapi.PageResponse, error) 
 	req.MaxBytes = min(req.MaxBytes, q.memory.limit/2/decodedPerEncoded) // The gateway may have far more memory.
 	route := routingOf(req.Pins, req.Matchers...)
 	times := &shardapi.LookupRequest{Start: slices.Min(req.Starts), End: req.End}
+	var selectors [][]*labels.Matcher
+	for _, ms := range req.Matchers {
+		selectors = append(selectors, req.Span.Narrow(req.Form, ms))
+	}
 	var read *pageRead
 	parts, attests, err := collect(q, asksOf(req.Shards), route, func() *job {
 		read = newPageRead(q, req)
 		return &job{selectFrom: func(src *source) selection {
-			return (&anyOf{pause: q.ctx.Err, src: src, req: times, selectors: src.allVisible(req.Matchers)}).open()
+			return (&anyOf{pause: q.ctx.Err, src: src, req: times, selectors: src.allVisible(selectors)}).open()
 		}}
 	}, func(ctx context.Context, own []*pagePart, src *source, series []store.Series) ([]*pagePart, error) {
 		if own == nil {

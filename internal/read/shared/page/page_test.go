@@ -1,8 +1,10 @@
 package page
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -46,15 +48,17 @@ func TestEachSeriesIsInOneSpanAndSatisfiesItsMatchers(t *testing.T) {
 		found := make([]int, len(all))
 		for _, span := range spans {
 			selector := labels.Selector(span.Matchers(form))
+			narrowed := labels.Selector(span.Narrow(form, selector))
 			for i, lset := range all {
 				matches := selector.Matches(lset)
 				if span.Has(form, lset) {
 					require.True(t, matches, "%v of %v lacks %v", selector, span, lset)
+					require.True(t, narrowed.Matches(lset), "%v of %v lacks %v", narrowed, span, lset)
 					found[i]++
 					continue
 				}
 				outside++
-				if !matches {
+				if !narrowed.Matches(lset) {
 					excluded++
 				}
 			}
@@ -62,6 +66,19 @@ func TestEachSeriesIsInOneSpanAndSatisfiesItsMatchers(t *testing.T) {
 		require.Equal(t, slices.Repeat([]int{1}, len(all)), found)
 	}
 	require.Greater(t, excluded, outside/2)
+}
+
+func TestASpanOfOneLabelsValuesSelectsNoOthers(t *testing.T) {
+	for _, prefix := range []string{"", "東京", strings.Repeat("/kubepods", 40)} {
+		series := func(i int) labels.Labels {
+			return labels.FromStrings("__name__", "m", "id", fmt.Sprintf("%s%04x", prefix, i), "job", "api")
+		}
+		span := Span{After: series(0x0ff0), Through: series(0x1010)}
+		selector := labels.Selector(span.Narrow(Chunks, span.Matchers(Chunks)))
+		for i := range 0x2000 {
+			require.Equal(t, 0x0ff0 <= i && i <= 0x1010, selector.Matches(series(i)), series(i))
+		}
+	}
 }
 
 func TestOnlyASingleSeriesCannotBeCut(t *testing.T) {
