@@ -155,8 +155,14 @@ func (sh *Shard) OldestFence(entry []byte) (fence uint64, by time.Time) {
 // seriesOf returns the labels of an entry's series, unless it has a ref that names none.
 func (sh *Shard) seriesOf(b *batch.Batch) (series []labels.Labels, ok bool) {
 	refs := map[batch.Ref]bool{}
-	for _, f := range b.Floats {
-		refs[f.Ref] = true
+	runs := b.Runs
+	for i, f := range b.Floats {
+		for len(runs) > 0 && runs[0].Floats <= i {
+			runs = runs[1:]
+		}
+		if len(runs) == 0 || !isEnd(runs[0].Claim) {
+			refs[f.Ref] = true
+		}
 	}
 	for _, h := range b.Histograms {
 		refs[h.Ref] = true
@@ -177,6 +183,11 @@ func (sh *Shard) seriesOf(b *batch.Batch) (series []labels.Labels, ok bool) {
 		series = append(series, sh.live.labels(ref.Slot()))
 	}
 	return series, true
+}
+
+// isEnd reports whether a claim asks to end an OTLP series. That marks only samples that are still stored, so it can undo no deletion.
+func isEnd(c *batch.Claim) bool {
+	return c != nil && (c.Act == batch.EndFormer || c.Act == batch.EndOtherVersions)
 }
 
 func selectsAny(ms []*labels.Matcher, series []labels.Labels) bool {

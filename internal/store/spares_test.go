@@ -34,3 +34,26 @@ func TestADeletionPassesALaterOneOfOtherSeries(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletionOfOtherSeriesPassesAnExportThatEndsARenamedOne(t *testing.T) {
+	own := ofTenant(t, "a", "__name__", "g")
+	former, v := batch.EndOfFormer(ofTenant(t, "a", "__name__", "g", "old", "name"), 0)
+	for _, end := range []*batch.Claim{former, {Act: batch.EndOtherVersions, Labels: own}} {
+		for owner, passes := range map[tenant.ID]bool{"a": false, "b": true} {
+			sh := storetest.New(t)
+			var b batch.Builder
+			b.From(batch.Sender{Claim: end})
+			b.Float(0, 9, v)
+			b.From(batch.Sender{Claim: &batch.Claim{Mended: true}})
+			b.Float(sh.Append(own, 8, 1).Refs[0], 9, 1)
+
+			selectors, err := parser.NewParser(parser.Options{}).ParseMetricSelectors([]string{"g"})
+			require.NoError(t, err)
+			selectors, err = owner.Scope().SelectAny(selectors)
+			require.NoError(t, err)
+			sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, (&batch.Deletion{Selectors: selectors, MaxT: 5}).Append(nil)))
+			_, spared := sh.Spares(b.Append(nil), 0)
+			require.Equal(t, passes, spared, owner)
+		}
+	}
+}
