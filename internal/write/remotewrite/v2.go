@@ -266,10 +266,35 @@ func (m *message) metadataV2(series []byte) (batch.Metadata, error) {
 	md, err := m.walkV2(nil, series)
 	name, _ := m.metricName()
 	kind := metricType(md.kind)
+	listed := m.text(name)
+	if m.mayBePart(series) {
+		listed = family(listed, kind)
+	}
 	return batch.Metadata{
-		Name:     strings.Clone(family(m.text(name), kind)),
+		Name:     strings.Clone(listed),
 		Metadata: metadata.Metadata{Type: kind, Unit: strings.Clone(m.text(uint32(md.unit))), Help: strings.Clone(m.text(uint32(md.help)))},
 	}, err
+}
+
+// mayBePart reports whether the series of m.refs can be the _bucket, _count or _sum of a family. A quantile or a native
+// histogram has the family's own name, whatever that ends in.
+func (m *message) mayBePart(series []byte) bool {
+	for i := 0; i < len(m.refs); i += 2 {
+		switch m.text(m.refs[i]) {
+		case model.QuantileLabel:
+			return false
+		case model.BucketLabel:
+			return true
+		}
+	}
+	hasFloats := false
+	for f := (fields{data: series}); f.next(); {
+		if f.tag == v2Histogram {
+			return false
+		}
+		hasFloats = hasFloats || f.tag == v2Sample || f.tag == v2SeriesFloats
+	}
+	return hasFloats
 }
 
 // family returns the name under which a scrape lists a series' metadata, which
