@@ -20,10 +20,12 @@ import (
 // appender collects a request's samples, and is its route.ClaimingBody. A series' token indexes items, and a description's
 // indexes described.
 type appender struct {
-	req       *route.Request
-	hasher    route.Hasher
-	names     *metricNames
-	schedule  promote.Schedule
+	req      *route.Request
+	hasher   route.Hasher
+	names    *metricNames
+	schedule promote.Schedule
+	// wasApart reports whether a metric has stored samples of an item's process under a label of its own.
+	wasApart  func(metric string, it *item) (bool, error)
 	items     []item
 	described []batch.Metadata
 	points    []point                // has room for all from the start, so pointers into it stay valid
@@ -81,8 +83,8 @@ const (
 	quantilePart
 )
 
-// follows reports whether another of the point's items is its lead. Every histogram and summary has a _count, whatever its bounds.
-func (it *item) follows() bool { return it.part != wholePart && it.part != countPart }
+// leadsAtFirst is true for one of each point's items. Every histogram and summary has a _count, whatever its bounds.
+func (it *item) leadsAtFirst() bool { return it.part == wholePart || it.part == countPart }
 
 // info is the target_info of a resource whose points are points[from:to].
 type info struct {
@@ -183,7 +185,7 @@ func inOrderOfTime(items []item) {
 func (a *appender) send(from int) {
 	for token := from; token < len(a.items) && !a.req.Full(); token++ {
 		it := &a.items[token]
-		if it.point != nil && !it.follows() {
+		if it.point != nil && it.leadsAtFirst() {
 			it.point.lead = uint32(token)
 		}
 		a.req.Series(it.key, uint32(token))
@@ -244,7 +246,7 @@ func (a *appender) Claim(token uint32) *batch.Claim {
 	switch it := &a.items[token]; {
 	case it.point == nil:
 		return nil
-	case it.follows():
+	case it.point.lead != token:
 		return &it.point.bareClaim
 	default:
 		return &it.point.claim
@@ -253,10 +255,29 @@ func (a *appender) Claim(token uint32) *batch.Claim {
 
 // Lead makes a point's series wait for one of them only if the point may be set apart.
 func (a *appender) Lead(token uint32) uint32 {
-	if it := &a.items[token]; it.follows() && it.point.claim.MaySetApart() {
+	if it := &a.items[token]; it.point != nil && it.point.claim.MaySetApart() {
 		return it.point.lead
 	}
 	return token
+}
+
+// Demote gives the lead to the last series that no rule matches. Of a histogram that is the highest bucket, which counts as _count does.
+func (a *appender) Demote(matched map[uint32]bool) {
+	for token, it := range slices.Backward(a.items) {
+		p := it.point
+		if p == nil || p.rejected || !matched[p.lead] || matched[uint32(token)] {
+			continue
+		}
+		p.lead = uint32(token)
+		if it.part != bucketPart {
+			p.claim.Traits &^= batch.Monotonic
+		}
+	}
+}
+
+func (a *appender) WasApart(token uint32) (bool, error) {
+	it := &a.items[token]
+	return a.wasApart(it.point.names.byPart[it.part], it)
 }
 
 func (a *appender) Sender(token uint32) (sender int, t int64) {

@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -59,6 +60,16 @@ func (f *scrapeFinder) read(ctx context.Context, metric string, t int64, equal .
 	}
 	f.last[metric] = pastRead{what, series}
 	return series, nil
+}
+
+// hasOwnSeries reports whether the process of a sample has lately been set apart in a metric.
+func (f *scrapeFinder) hasOwnSeries(ctx context.Context, metric string, it *item) (bool, error) {
+	if f.history == nil {
+		return false, nil
+	}
+	process := append(targetLabels(it.resource.Job, it.resource.Instance), batch.ProcessLabel(it.point.claim.Start))
+	own, err := f.read(ctx, metric, it.t, process...)
+	return len(own) > 0, err
 }
 
 func isLasting(err error) bool {

@@ -120,6 +120,7 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 	}
 	sent := export.Metrics().DataPointCount()
 	app := &appender{req: req, hasher: r.writer.Hasher(), names: r.names, schedule: schedule, senders: map[suspect.Sender]int{}}
+	app.wasApart = func(metric string, it *item) (bool, error) { return scrapes.hasOwnSeries(ctx, metric, it) }
 	req.OnReject = app.reject
 	untranslated := app.translate(ctx, export.Metrics())
 	if ctx.Err() != nil {

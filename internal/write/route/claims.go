@@ -20,6 +20,10 @@ type ClaimingBody interface {
 	Lead(token uint32) uint32
 	// Sender returns a number that the series of one job and instance share, and the time of the series' sample.
 	Sender(token uint32) (sender int, t int64)
+	// Demote is told of the series that drop rules match. One of them stays a lead only if its point has no other series.
+	Demote(matched map[uint32]bool)
+	// WasApart reports whether the process of a series' sample has been set apart before, for a point that no shard will judge.
+	WasApart(token uint32) (bool, error)
 }
 
 // claims is a request's state if it has a ClaimingBody.
@@ -34,6 +38,10 @@ type claims struct {
 	doubt      *batch.Claim             // the claim of every sample in the last round, if there are suspects
 	defined    []series                 // that the shards know now, and the gateway once the request has succeeded
 	findings   Findings
+
+	// These are for drop rules that tell a process that is set apart from one that is not.
+	splits   map[uint32]splitRules // by token
+	wasApart map[uint32]bool       // by token
 }
 
 type leadRejection struct {
@@ -99,6 +107,9 @@ func (c *claims) startOf(s *series) int64 { return c.body.Claim(c.body.Lead(s.to
 func (r *Request) setApart(s *series) {
 	const apartSpace = 3 // keeps these keys apart from those that a decoder makes
 	c := &r.claims
+	if s.apart {
+		return
+	}
 	c.leadsApart = withEntry(c.leadsApart, s.token, true)
 	s.apart = true
 	s.key = s.key.With(apartSpace).With(uint64(c.startOf(s)))
@@ -185,6 +196,9 @@ func (r *Request) releaseFollowers() {
 		}
 		if r.claims.leadsApart[lead] {
 			r.setApart(s)
+		}
+		if r.dropPlaced(s) {
+			continue
 		}
 		s.unsent = false
 		r.floats = append(r.floats, f)

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -41,7 +42,7 @@ func (r *Request) dropMatching() error {
 	if err != nil {
 		return err
 	}
-	if matched == nil && len(r.exemplars.tokens) == exemplars {
+	if matched == nil && len(r.exemplars.tokens) == exemplars && len(r.claims.splits) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithDeadline(r.w.ctx, r.deadline)
@@ -60,8 +61,8 @@ func (r *Request) matchDrops() (matched []*drop.Rule, err error) {
 	pace := &dropPace{r: r}
 	defer pace.end()
 	var pass drop.Pass
-	ruleOf := func(token uint32) (rule *drop.Rule) {
-		if err == nil && r.labelsOf(&series{token: token}) == nil { // Resolve reports labels that cannot be read.
+	ruleOf := func(token uint32, apart bool) (rule *drop.Rule) {
+		if err == nil && r.labelsOf(&series{token: token, apart: apart}) == nil { // Resolve reports labels that cannot be read.
 			rule, err = pass.Match(r.drops, r.list, pace)
 		}
 		return rule
@@ -70,14 +71,21 @@ func (r *Request) matchDrops() (matched []*drop.Rule, err error) {
 		if r.series[i].spared {
 			continue
 		}
-		if rule := ruleOf(r.series[i].token); rule != nil {
+		if rule := ruleOf(r.series[i].token, false); rule != nil {
 			if matched == nil {
 				matched = make([]*drop.Rule, len(r.series))
 			}
 			matched[i] = rule
 		}
 	}
-	r.exemplars.tokens = slices.DeleteFunc(r.exemplars.tokens, func(token uint32) bool { return ruleOf(token) != nil })
+	if r.claims.body != nil {
+		unread := r.matchClaims(matched, func(token uint32) *drop.Rule { return ruleOf(token, true) })
+		err = cmp.Or(err, unread)
+	}
+	r.exemplars.tokens = slices.DeleteFunc(r.exemplars.tokens, func(token uint32) bool {
+		_, isSplit := r.claims.splits[token]
+		return !isSplit && ruleOf(token, false) != nil
+	})
 	return matched, err
 }
 

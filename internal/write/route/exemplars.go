@@ -189,7 +189,11 @@ func (r *Request) settleExemplars() (stored int) {
 func (r *Request) releaseExemplars() {
 	x := &r.exemplars
 	for _, s := range x.waiting {
-		if r.claims.leadsApart[r.claims.body.Lead(s.token)] {
+		apart := r.claims.leadsApart[r.claims.body.Lead(s.token)] || r.claims.wasApart[s.token]
+		if r.claims.splits[s.token].of(apart) != nil {
+			continue
+		}
+		if apart {
 			if _, err := r.placeExemplars(&s, true); err != nil {
 				r.dropExemplars(s.token, s.count, "invalid", err)
 				continue

@@ -29,6 +29,7 @@ func (r *Request) Resolve(body Body) error {
 	if !r.isKeyed() {
 		r.keyByOrigin()
 		r.w.series.lookUp(r.series)
+		r.keepApart()
 	} else if err := r.placeByLabels(); err != nil {
 		return err
 	}
