@@ -29,6 +29,7 @@ func (s *Server) mountWrites() {
 	s.otlp = otlp.NewReceiver(s.cfg.Writer)
 	if s.cfg.Engine != nil {
 		s.otlp.History = s.history
+		s.otlp.Times = s.sampleTimes
 	}
 	if s.cfg.Registerer != nil {
 		s.cfg.Registerer.MustRegister(s.otlp.Suspects())

@@ -17,6 +17,8 @@ type Claim struct {
 	Traits Traits
 	// Mended asks for the results of level.Mended: an end is a guess that a point can refute, and the answer may be Apart.
 	Mended bool
+	// ReachesOld is for a Mended EndFormer, from level.Repaired on. The series is ended even if its samples are only in the bucket.
+	ReachesOld bool
 	// Variant is a hash of what tells two OTLP streams apart and reaches no label, such as the spelling of a name. 0 is unknown.
 	// For a Mended EndFormer it is the Fingerprint of the point that has the new name.
 	Variant uint32
@@ -47,6 +49,8 @@ const (
 
 	// NoteSource records the float as the source that 0.3.0 gave the stored sample at its time. It is from level.Mended on, and is never Mended.
 	NoteSource Act = 120
+	// endOld is how an EndFormer with ReachesOld is encoded.
+	endOld Act = 80
 )
 
 // Traits is a set of facts about a point and its sender.
@@ -122,6 +126,9 @@ func (c *Claim) append(dst []byte) []byte {
 	if c.Mended {
 		act += acts
 	}
+	if c.ReachesOld {
+		act = endOld
+	}
 	dst = append(dst, byte(act), byte(c.Traits))
 	dst = binary.AppendUvarint(dst, uint64(c.Variant))
 	dst = binary.AppendVarint(dst, c.Start)
@@ -137,10 +144,14 @@ func (c *Claim) append(dst []byte) []byte {
 // readClaim returns a claim that lasts until b is decoded again. If b is nil, it only checks the bytes.
 func readClaim(r *wire.Reader, b *Batch) *Claim {
 	act := Act(r.Byte())
+	reachesOld := act == endOld
+	if reachesOld {
+		act = EndFormer + acts
+	}
 	if act >= 2*acts && act != NoteSource {
 		r.Fail(wire.Unsupported("a claim's act (%d)", act))
 	}
-	c := Claim{Act: act, Traits: Traits(r.Byte()), Variant: uint32(r.Uvarint()), Start: r.Varint()}
+	c := Claim{Act: act, ReachesOld: reachesOld, Traits: Traits(r.Byte()), Variant: uint32(r.Uvarint()), Start: r.Varint()}
 	if act >= acts && act != NoteSource {
 		c.Act -= acts
 		c.Mended = true

@@ -233,7 +233,11 @@ func (c *claimant) endFormer() batch.Cause {
 	if c.claim.Has(batch.Ownerless) && (hasOwner || !isLeftOver) {
 		return 0
 	}
-	c.end(slot, c.t)
+	if !c.claim.ReachesOld {
+		c.end(slot, c.t)
+	} else if !c.guessEndOfAnyAge(slot) {
+		return batch.Unchecked
+	}
 	if c.claim.Mended && c.t < c.claim.Since && c.t < c.sh.Newest(slot) {
 		return batch.Taken
 	}

@@ -3,6 +3,8 @@ package claims
 import (
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
+
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/evidence"
@@ -14,7 +16,7 @@ import (
 
 // Forgotten returns the ApartKey of each sample whose process began before some time, and is new to its series.
 func (ws *Writers) Forgotten(live Live, b *batch.Batch, before int64) (keys []segment.Key) {
-	eachMended(b, func(c *batch.Claim, ref batch.Ref, _ int64) {
+	eachMended(b, func(c *batch.Claim, ref batch.Ref, _ int64, _ float64) {
 		switch slot := ref.Slot(); {
 		case !c.MaySetApart() || time.Unix(0, c.Start).UnixMilli() >= before:
 		case ref.Provisional():
@@ -27,16 +29,16 @@ func (ws *Writers) Forgotten(live Live, b *batch.Batch, before int64) (keys []se
 	return keys
 }
 
-// eachMended visits the samples of a batch that have a Mended claim.
-func eachMended(b *batch.Batch, visit func(c *batch.Claim, ref batch.Ref, t int64)) {
+// eachMended visits the samples of a batch that have a Mended claim. v is 0 for a histogram.
+func eachMended(b *batch.Batch, visit func(c *batch.Claim, ref batch.Ref, t int64, v float64)) {
 	var done batch.Run
 	for _, run := range b.Runs {
 		if c := run.Claim; c != nil && c.Mended {
 			for _, f := range b.Floats[done.Floats:run.Floats] {
-				visit(c, f.Ref, f.T)
+				visit(c, f.Ref, f.T, f.V)
 			}
 			for _, h := range b.Histograms[done.Histograms:run.Histograms] {
-				visit(c, h.Ref, h.T)
+				visit(c, h.Ref, h.T, 0)
 			}
 		}
 		done = run
@@ -55,9 +57,15 @@ func SeekGuesses(live Live, b *batch.Batch, before int64, old evidence.Request) 
 		}
 	}
 	var versions scopeVersions
-	eachMended(b, func(c *batch.Claim, ref batch.Ref, t int64) {
+	eachMended(b, func(c *batch.Claim, ref batch.Ref, t int64, v float64) {
 		switch {
 		case t >= before:
+		case c.ReachesOld:
+			var key segment.Key
+			key.Hi, key.Lo = c.FormerKey(v)
+			if _, isLive := live.Find(key); isLive {
+				seek(key, t)
+			}
 		case c.Act == batch.EndOtherVersions:
 			for _, slot := range versions.others(live, c.Labels) {
 				seek(live.Key(slot), t)
@@ -70,6 +78,29 @@ func SeekGuesses(live Live, b *batch.Batch, before int64, old evidence.Request) 
 			}
 		}
 	})
+}
+
+// guessEndOfAnyAge is guessEnd for a series whose last sample may be before the horizon. It returns false if it lacks evidence.
+func (c *claimant) guessEndOfAnyAge(slot uint32) bool {
+	key, e := c.sh.Key(slot), c.evidence
+	if !c.IsOld() {
+		mayBeHidden := c.horizon > max(c.t-lookback, c.floor) && len(c.timesOf(slot, c.horizon, c.t)) == 0
+		if !mayBeHidden {
+			c.guessEnd(slot, c.t)
+		} else if len(c.standingGuesses(key, c.horizon, c.t)) == 0 { // If it has no such sample, the marker changes no answer.
+			c.putGuess(slot, dedup.Ended, c.t)
+		}
+		return true
+	}
+	if !e.Covers(key, c.t) || !e.Covers(guessesOf(key, dedup.Ended), c.t) {
+		return false
+	}
+	last, _ := e.Around(key, c.t)
+	guess, _ := e.Around(guessesOf(key, dedup.Ended), c.t)
+	if last != nil && !value.IsStaleNaN(last.V) && (guess == nil || guess.T <= last.T) {
+		c.putGuess(slot, dedup.Ended, c.t)
+	}
+	return true
 }
 
 // guessOldVersionsEnd is guessVersionsEnd before the horizon, where the series' interval is not known.

@@ -36,6 +36,7 @@ func (r *rig) drop(selectors ...string) (rules []*drop.Rule) {
 		cfg := route.Config{Drops: drops{drop.NewRules(rules)}, Now: func() time.Time { return time.Unix(1e6, 0) }}
 		r.gateways[i] = NewReceiver(r.cluster.Writer(r.t, cfg))
 		r.gateways[i].History = r.history
+		r.gateways[i].Times = r.sampleTimes
 	}
 	return rules
 }

@@ -173,7 +173,7 @@ func (f *scrapeFinder) endUnlocated(ctx context.Context, a *appender) error {
 			return err
 		}
 		for _, e := range ends {
-			a.req.End(e.lset, e.t, e.point)
+			a.req.End(e.t, e.point, e.lset)
 		}
 	}
 	return nil

@@ -23,6 +23,7 @@ func newReadingRig(t *testing.T) *rig {
 	r := newRig(t)
 	for _, gateway := range r.gateways {
 		gateway.History = r.history
+		gateway.Times = r.sampleTimes
 	}
 	return r
 }
@@ -40,6 +41,16 @@ func (r *rig) history(_ context.Context, selector []*labels.Matcher, mint, maxt 
 		}
 	})
 	return found, nil
+}
+
+func (r *rig) sampleTimes(_ context.Context, selector []*labels.Matcher, mint, maxt int64, visit func(labels.Labels, []int64)) error {
+	r.read(func(lset labels.Labels, s *store.Samples) {
+		times := slices.DeleteFunc(slices.Clone(s.T), func(t int64) bool { return t < mint || t > maxt })
+		if len(times) > 0 && index.Matches(lset, selector) {
+			visit(lset, times)
+		}
+	})
+	return nil
 }
 
 // sidecar is a collector whose target alone says where it runs.

@@ -24,13 +24,13 @@ type followUp struct {
 	resumed   []item   // ups that follow a gap
 	overtaken []overtaken
 	parted    []newVersion
+	succeeded []succeeded
 
 	copies []item
 	ends   []seriesEnd
 }
 
-// overtaken is a series that has samples after t under other labels: those that an earlier release gave it, or
-// those of another choice of promoted attributes.
+// overtaken is a series that has samples after t under the labels that an earlier release gave it.
 type overtaken struct {
 	lset, former labels.Labels
 	t            int64
@@ -55,13 +55,7 @@ func (f *followUp) plan(a *appender, parts []scrape) {
 	for token, former := range found.Overtaken {
 		f.overtaken = append(f.overtaken, overtaken{a.labeller.of(&a.items[token]), former, a.items[token].t})
 	}
-	slices.Sort(found.Succeeded)
-	for _, token := range slices.Compact(found.Succeeded) {
-		it := &a.items[token]
-		for successor, after := range a.successors(it) {
-			f.overtaken = append(f.overtaken, overtaken{a.labeller.of(it), successor, after})
-		}
-	}
+	f.succeeded = a.succeeded(found.Succeeded)
 }
 
 func (f *followUp) run(ctx context.Context) error {
@@ -82,6 +76,9 @@ func (f *followUp) run(ctx context.Context) error {
 		return err
 	}
 	if err := f.endOvertaken(ctx, stored); err != nil {
+		return err
+	}
+	if err := f.endSucceeded(ctx); err != nil {
 		return err
 	}
 	// A sample is hidden only once its copy is durable.
@@ -184,7 +181,7 @@ func (f *followUp) write(ctx context.Context, samples []item, ends []seriesEnd) 
 		return err
 	}
 	for _, e := range ends {
-		req.End(e.lset, e.t, e.point)
+		req.End(e.t, e.point, e.lset)
 	}
 	if err := req.ReserveEnds(); err != nil {
 		return err

@@ -65,6 +65,8 @@ func (f Format) ContentType() string {
 type Receiver struct {
 	// History may be set before the first write. Without it, a failed scrape has only the attributes that it was sent with.
 	History History
+	// Times may be set likewise. Without it, a point that comes after its successors is not ended.
+	Times Times
 	// Promotions may be set likewise. Without it, no resource attribute is promoted.
 	Promotions Promotions
 

@@ -2,7 +2,6 @@ package otlp
 
 import (
 	"context"
-	"iter"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -77,42 +76,23 @@ func (a *appender) endUnpromoted(it *item) {
 	p := it.point
 	for change := p.promoted.change; change >= 0 && it.t < a.schedule[change].From+renamingLasts; change-- {
 		lset, differs := a.renamedBy(change-1, it)
-		if !differs {
-			continue
-		}
-		a.req.End(lset, it.t, it.fingerprint())
-		if p.claim.MaySetApart() {
-			process := batch.ProcessLabel(p.claim.Start)
-			a.req.End(labels.NewBuilder(lset).Set(process.Name, process.Value).Labels(), it.t, it.fingerprint())
+		if differs {
+			a.req.End(it.t, it.fingerprint(), p.namesOf(lset)...)
 		}
 	}
 }
 
-// successors visits the series that take over from a sample's while a query would still find the sample, each with the last
-// millisecond before it may.
-func (a *appender) successors(it *item) iter.Seq2[labels.Labels, int64] {
-	return func(yield func(labels.Labels, int64) bool) {
-		p := it.point
-		for change := p.promoted.change + 1; change < len(a.schedule); change++ {
-			begins := a.schedule[change].From
-			if begins >= it.t+lookback.Milliseconds() {
-				return
-			}
-			lset, differs := a.renamedBy(change, it)
-			if differs && !yield(lset, begins-1) {
-				return
-			}
-		}
+// namesOf returns the series that the point's process may have for some labels. It has the first that exists.
+func (p *point) namesOf(lset labels.Labels) []labels.Labels {
+	if !p.claim.MaySetApart() {
+		return []labels.Labels{lset}
 	}
+	return []labels.Labels{p.setApart(lset), lset}
 }
 
-// askAboutSuccessors is for a sample that comes after those that replace it, as in a collector's retries. They may have found no
-// series to end, so a followUp ends it.
-func (a *appender) askAboutSuccessors(token uint32) {
-	it := &a.items[token]
-	for lset := range a.successors(it) {
-		a.req.EndSuccessor(token, lset, it.t)
-	}
+func (p *point) setApart(lset labels.Labels) labels.Labels {
+	process := batch.ProcessLabel(p.claim.Start)
+	return labels.NewBuilder(lset).Set(process.Name, process.Value).Labels()
 }
 
 // renamedBy returns the labels that a sample would have by another change, if they are not its own.

@@ -117,7 +117,7 @@ func (r *Request) setApart(s *series) {
 }
 
 // settleClaims follows a round. It takes the answers that only claims get out of r.rejects, and returns how many of the
-// round's floats were ends, and the ends that a shard has turned away.
+// round's floats were ends, and the ends for the next round.
 func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 	if r.claims.body == nil {
 		return 0, nil
@@ -125,6 +125,9 @@ func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 	rejects := r.rejects[:0]
 	for _, x := range r.rejects {
 		s := r.seriesOf(x)
+		if s.isEnd {
+			r.claims.ends[s.token].answered = true
+		}
 		switch {
 		case s.isEnd && (x.Cause == batch.Found || x.Cause == batch.Taken):
 			r.noteFound(r.claims.ends[s.token], x.Cause)
@@ -150,6 +153,7 @@ func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 		}
 	}
 	r.rejects = rejects
+	again = append(again, r.settleUnanswered()...)
 	ends = len(r.claims.ends)
 	r.series = r.series[:len(r.series)-ends]
 	r.claims.ends = nil

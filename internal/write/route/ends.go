@@ -2,6 +2,7 @@ package route
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -59,27 +60,58 @@ func (r *Request) EndFormer(token uint32, former labels.Labels, traits batch.Tra
 	r.routeEnd(&seriesEnd{claim: claim, series: former, token: token, t: t, v: v})
 }
 
-// End ends one of the tenant's series at t. If the series has a sample there whose batch.Fingerprint is point, the end takes its place.
-func (r *Request) End(lset labels.Labels, t int64, point uint32) {
-	lset, err := r.scope.Store(lset)
-	if err != nil {
-		return
-	}
-	claim, v := batch.EndOfFormer(lset, 0)
-	claim.Variant = point
-	r.routeEnd(&seriesEnd{claim: claim, series: lset, t: t, v: v})
+// End ends at t the first of some of the tenant's series that is live. If that has a sample there whose batch.Fingerprint is point,
+// the end takes its place.
+func (r *Request) End(t int64, point uint32, names ...labels.Labels) {
+	reachesOld := r.layout.Level() >= level.Repaired
+	r.endFirst(seriesEnd{t: t}, batch.Claim{Variant: point, ReachesOld: reachesOld}, names)
 }
 
-// EndSuccessor is End for a series that takes over from the token's only after t. Findings tells if it has done so already.
-func (r *Request) EndSuccessor(token uint32, lset labels.Labels, t int64) {
-	lset, err := r.scope.Store(lset)
-	if err != nil {
-		return
-	}
-	claim, v := batch.EndOfFormer(lset, 0)
-	claim.Since = t + 1
-	r.routeEnd(&seriesEnd{claim: claim, series: lset, token: token, t: t, v: v, isSuccessor: true})
+// EndSuccessor is End for a series that takes over from the token's only after t, from begins on. Findings tells if it may have
+// done so already.
+func (r *Request) EndSuccessor(token uint32, t, begins int64, names ...labels.Labels) {
+	hasBegun := begins <= r.newest-MaxAhead.Milliseconds()
+	r.endFirst(seriesEnd{token: token, t: t, isSuccessor: true, mayHaveRetired: hasBegun}, batch.Claim{Since: t + 1}, names)
 }
+
+// endFirst routes a copy of e for the first name, with the others behind it. Each has a copy of claim.
+func (r *Request) endFirst(e seriesEnd, claim batch.Claim, names []labels.Labels) {
+	var first *seriesEnd
+	for _, name := range slices.Backward(names) {
+		lset, err := r.scope.Store(name)
+		if err != nil {
+			continue
+		}
+		one := e
+		one.series, one.otherwise = lset, first
+		one.claim, one.v = batch.EndOfFormer(lset, 0)
+		one.claim.Variant, one.claim.Since, one.claim.ReachesOld = claim.Variant, claim.Since, claim.ReachesOld
+		first = &one
+	}
+	if first != nil {
+		r.routeEnd(first)
+	}
+}
+
+// settleUnanswered follows a round, and returns the ends that take over from those whose series are not live.
+func (r *Request) settleUnanswered() (next []*seriesEnd) {
+	for _, e := range r.claims.ends {
+		if e.answered {
+			continue
+		}
+		if e.mayHaveRetired {
+			r.claims.findings.Succeeded = append(r.claims.findings.Succeeded, e.token)
+		}
+		if e.otherwise != nil {
+			e.otherwise.counted = true // It takes the other's room.
+			next = append(next, e.otherwise)
+		}
+	}
+	return next
+}
+
+// IsApart follows Commit, and reports whether the series of a token has the label of its process.
+func (r *Request) IsApart(token uint32) bool { return r.claims.leadsApart[token] }
 
 // EndOtherVersions ends, at t, the series that other versions of lset's scope wrote before a process began. start is in
 // Unix nanoseconds.
@@ -102,7 +134,7 @@ type Findings struct {
 	Parted []uint32
 	// Overtaken have later samples under the labels that an earlier release gave them.
 	Overtaken map[uint32]labels.Labels
-	// Succeeded have later samples in a series that was given to EndSuccessor.
+	// Succeeded may have later samples in a series that was given to EndSuccessor.
 	Succeeded []uint32
 }
 
@@ -139,7 +171,11 @@ type seriesEnd struct {
 	v           float64
 	turnedAway  bool // in the last round, by a shard whose metric was moving, or that lacked evidence
 	counted     bool // in the request's size
+	answered    bool // in the last round
 	isSuccessor bool
+	// mayHaveRetired says that a successor which is not live may still have samples.
+	mayHaveRetired bool
+	otherwise      *seriesEnd // is sent if the series is not live
 }
 
 // routeEnd adds an end for each shard that can hold a series which it concerns.
@@ -157,6 +193,7 @@ func (r *Request) routeEnd(e *seriesEnd) {
 		}
 	}
 	e.turnedAway = false
+	e.answered = false
 	e.counted = true
 }
 
