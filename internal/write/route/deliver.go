@@ -121,7 +121,7 @@ func (w *Writer) deliver(r *writeBatch, phased bool) {
 			changed = d.send(false)
 		case now := <-tick.C:
 			d.receiveAll(true)
-			r.skipDescriptions(w.cfg.Source.Map(), now, w.cfg.Timeout/2)
+			r.skipDescriptions(w, now)
 			if hasSender {
 				w.heldSenders.wait(r, began)
 			}

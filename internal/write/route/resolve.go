@@ -131,7 +131,7 @@ func (r *Request) resolveMetadata() error {
 			family := r.w.hasher.Sum([]byte(md.Name)).With(period)
 			r.descriptions = append(r.descriptions, description{key, family, r.layout.HomeOf(md.Name), md})
 		}
-		r.size += seriesBytes + labelCopies*int64(len(md.Name)+len(md.Unit)+len(md.Help))
+		r.size += descriptionBytes(md)
 	}
 	return nil
 }

@@ -137,6 +137,7 @@ type Writer struct {
 	series    table
 	described table // the metadata that the shards have
 	families  families
+	owed      owedDescriptions
 
 	news       newsroom
 	milestones milestones
