@@ -20,10 +20,11 @@ import (
 // appender collects a request's samples, and is its route.ClaimingBody. A series' token indexes items, and a description's
 // indexes described.
 type appender struct {
-	req      *route.Request
-	hasher   route.Hasher
-	names    *metricNames
-	schedule promote.Schedule
+	req       *route.Request
+	hasher    route.Hasher
+	names     *metricNames
+	schedule  promote.Schedule
+	inherited map[int]labelList // by the index of a resource
 	// wasApart reports whether a metric has stored samples of an item's process under a label of its own.
 	wasApart  func(metric string, it *item) (bool, error)
 	items     []item

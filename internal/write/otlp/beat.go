@@ -13,6 +13,8 @@ import (
 // target is what is known of a scraped process.
 type target struct {
 	location pcommon.Map
+	// instance is set if a drop rule has taken its target_info, so that its location is not known.
+	instance string
 	ups      beat
 	infos    beat // the samples of its target_info
 }
@@ -24,9 +26,9 @@ func (ts targets) add(s scrape) {
 	if !s.hasUp {
 		return
 	}
-	instance := instanceOf(s.attributes)
+	instance := cmp.Or(s.instance, instanceOf(s.attributes))
 	if ts[instance] == nil {
-		ts[instance] = &target{location: locationOf(s.attribute)}
+		ts[instance] = &target{location: locationOf(s.attribute), instance: s.instance}
 	}
 	up := promql.FPoint{T: s.t}
 	if s.succeeded {
@@ -41,7 +43,7 @@ func (ts targets) add(s scrape) {
 func (ts targets) merge(others targets, t int64) {
 	for instance, other := range others {
 		if ts[instance] == nil {
-			ts[instance] = &target{location: other.location}
+			ts[instance] = &target{location: other.location, instance: other.instance}
 		}
 		ts[instance].ups = ts[instance].ups.with(other.ups.near(t)...)
 	}

@@ -4,15 +4,19 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/drop"
 	"harborline.example/tidemark/internal/write/route"
@@ -92,4 +96,21 @@ func TestWorkersThatStartUnderARuleOnTheirCountAreSetApart(t *testing.T) {
 	require.Equal(t, []float64{1020, 2020}, r.latest("m_sum"))
 	require.Equal(t, []float64{1020, 1020, 2020, 2020}, r.latest("m_bucket"))
 	require.True(t, r.warns("m_bucket"))
+}
+
+func TestKnownAWorkerCanTakeAnothersBucketsIfItsCountWasNotStored(t *testing.T) {
+	deleted, dropped := newRig(t), newRig(t)
+	deleted.exportWorkers(isHistogram, []float64{0, 1}, 1000, 1020)
+	deletion := batch.Deletion{Selectors: [][]*labels.Matcher{{{Name: "__name__", Value: "m_count"}}}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+	deleted.each(func(sh *storetest.Shard) { sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, deletion.Append(nil))) })
+	require.Empty(t, deleted.latest("m_count"))
+
+	dropped.drop("m_count")
+	dropped.exportWorkers(isHistogram, []float64{0, 1}, 1000, 1020)
+	dropped.drop()
+
+	for _, r := range []*rig{deleted, dropped} {
+		r.exportWorkers(isHistogram, []float64{1}, 1040)
+		openIfNot(t, "otlp-deleted-count-swaps-workers", r.latest("m_sum"), 1020, 2040)
+	}
 }

@@ -27,6 +27,10 @@ type History func(ctx context.Context, selector []*labels.Matcher, mint, maxt in
 // scrapeFinder reads the stored scrapes for one request.
 type scrapeFinder struct {
 	history History // may be nil
+	// lacksInfo says that a drop rule may take the targets' target_info.
+	lacksInfo bool
+	// inherited is the labels that failures take from their targets, by the index of the resource.
+	inherited map[int]labelList
 	// last is the latest read of each metric, which the next scrapes of a backlog need too.
 	last map[string]pastRead
 	// parts are the failures that may have another part under another name, with the attributes that they were sent with.
@@ -41,9 +45,7 @@ type pastRead struct {
 // read returns a metric's samples from at least three lookbacks before t to one after it. A read that can never succeed finds nothing, so
 // that it does not hold up its sender for good.
 func (f *scrapeFinder) read(ctx context.Context, metric string, t int64, equal ...labels.Label) (promql.Matrix, error) {
-	period := lookback.Milliseconds()
-	from := t/period*period - 3*period
-	what := fmt.Sprintf("%d%q", from, equal)
+	what := fmt.Sprintf("%d%q", periodOf(t), equal)
 	if f.last[metric].what == what {
 		return f.last[metric].series, nil
 	}
@@ -51,14 +53,25 @@ func (f *scrapeFinder) read(ctx context.Context, metric string, t int64, equal .
 	for _, l := range equal {
 		selector = append(selector, &labels.Matcher{Name: l.Name, Value: l.Value})
 	}
-	series, err := f.history(ctx, selector, from, from+5*period)
-	if err != nil && !isLasting(err) {
-		return nil, fault.Refused("reading a sender's earlier samples: %w", err)
+	series, err := f.readAround(ctx, selector, periodOf(t))
+	if err != nil {
+		return nil, err
 	}
 	if f.last == nil {
 		f.last = map[string]pastRead{}
 	}
 	f.last[metric] = pastRead{what, series}
+	return series, nil
+}
+
+// periodOf numbers the times that one read serves.
+func periodOf(t int64) int64 { return t / lookback.Milliseconds() }
+
+func (f *scrapeFinder) readAround(ctx context.Context, selector []*labels.Matcher, period int64) (promql.Matrix, error) {
+	series, err := f.history(ctx, selector, (period-3)*lookback.Milliseconds(), (period+2)*lookback.Milliseconds())
+	if err != nil && !isLasting(err) {
+		return nil, fault.Refused("reading a sender's earlier samples: %w", err)
+	}
 	return series, nil
 }
 
@@ -86,12 +99,13 @@ func (f *scrapeFinder) locateFailures(ctx context.Context, all pmetric.Metrics) 
 	sent := map[[2]string]targets{} // by job and address
 	var failures []scrape
 	marked := map[scrapeID]bool{}
-	for _, resource := range all.ResourceMetrics().All() {
+	for i, resource := range all.ResourceMetrics().All() {
 		attributes := resource.Resource().Attributes()
 		if f.history == nil || !isScraped(attributes) || !isLoopback(text(attributes, serviceInstance)) {
 			continue
 		}
 		s := scrapeOf(resource)
+		s.index = i
 		if sent[s.address()] == nil {
 			sent[s.address()] = targets{}
 		}
@@ -121,6 +135,10 @@ func (f *scrapeFinder) locateFailures(ctx context.Context, all pmetric.Metrics) 
 			for name, value := range owner.location.All() {
 				s.attributes.PutStr(name, value.Str())
 			}
+			if owner.instance != "" {
+				s.instance = owner.instance
+				f.inherit(s.index, labels.Label{Name: model.InstanceLabel, Value: s.instance})
+			}
 		}
 		sent[s.address()].add(s)
 	}
@@ -149,6 +167,11 @@ func (f *scrapeFinder) targetsLike(ctx context.Context, s scrape) (targets, erro
 			found[instance].infos = found[instance].infos.with(beat(info.Floats).near(s.t)...)
 		}
 	}
+	if f.lacksInfo {
+		if err := f.addUndescribed(ctx, s, found); err != nil {
+			return nil, err
+		}
+	}
 	if len(found) == 0 || (len(found) == 1 && found[own] != nil) {
 		return found, nil
 	}
@@ -161,14 +184,44 @@ func (f *scrapeFinder) targetsLike(ctx context.Context, s scrape) (targets, erro
 	return found, err
 }
 
-// endUnlocated ends the up of a loopback target whose first scrapes have failed, once it has said where it runs.
+// addUndescribed adds the targets of a scrape's job that have a derived instance and no stored target_info. Only their beats tell
+// whether they have its address. A target that has succeeded under the scrape's own name needs none of them.
+func (f *scrapeFinder) addUndescribed(ctx context.Context, s scrape, found targets) error {
+	job := labels.Label{Name: model.JobLabel, Value: jobOf(s.attributes)}
+	ups, err := f.read(ctx, "up", s.t, job)
+	if err != nil {
+		return err
+	}
+	infos, err := f.read(ctx, "target_info", s.t, job)
+	own, location := instanceOf(s.attributes), locationOf(s.attribute)
+	undescribed := map[string]bool{own: true}
+	for _, up := range ups {
+		instance := up.Metric.Get(model.InstanceLabel)
+		if instance == own && location.Len() > 0 && slices.ContainsFunc(up.Floats, func(p promql.FPoint) bool { return p.F == 1 }) {
+			return err
+		}
+		undescribed[instance] = instance == own || isDerived(instance)
+	}
+	for _, info := range infos {
+		delete(undescribed, info.Metric.Get(model.InstanceLabel))
+	}
+	for instance, may := range undescribed {
+		if may {
+			found[instance] = &target{location: location, instance: instance}
+		}
+	}
+	return err
+}
+
+// endUnlocated ends the up under which a target's last scrapes have failed, once it has another name: it has said where it runs,
+// or has other promoted attributes.
 func (f *scrapeFinder) endUnlocated(ctx context.Context, a *appender) error {
 	for token, isNew := range a.req.Resolved() {
 		it := &a.items[token]
-		if f.history == nil || !isNew || !it.isLocatedUp() || it.v != 1 {
+		if f.history == nil || !isNew || !it.mayHaveOtherUps() || it.v != 1 {
 			continue
 		}
-		ends, err := f.unlocatedBefore(ctx, it)
+		ends, err := f.failuresBefore(ctx, a.labeller.of(it), it)
 		if err != nil {
 			return err
 		}
@@ -179,19 +232,28 @@ func (f *scrapeFinder) endUnlocated(ctx context.Context, a *appender) error {
 	return nil
 }
 
-// unlocatedBefore returns an end for each up with no location whose last failure can be the scrape before a located one.
-func (f *scrapeFinder) unlocatedBefore(ctx context.Context, up *item) (ends []seriesEnd, _ error) {
+// failuresBefore returns an end for each up with another name whose last failure can be the scrape before that of an up.
+func (f *scrapeFinder) failuresBefore(ctx context.Context, lset labels.Labels, up *item) (ends []seriesEnd, err error) {
 	r := up.resource
-	unlocated, err := f.read(ctx, "up", up.t, targetLabels(r.Job, r.loopback)...)
-	if err != nil || len(unlocated) == 0 {
-		return nil, err
+	var others promql.Matrix
+	if r.isLocatedLoopback() {
+		if others, err = f.read(ctx, "up", up.t, targetLabels(r.Job, r.loopback)...); err != nil {
+			return nil, err
+		}
 	}
-	located, err := f.read(ctx, "up", up.t, targetLabels(r.Job, r.Instance)...)
+	if len(others) == 0 && !up.point.isPromotedUp() {
+		return nil, nil
+	}
+	named, err := f.read(ctx, "up", up.t, targetLabels(r.Job, r.Instance)...)
 	var own beat
-	for _, series := range located {
-		own = own.with(beat(series.Floats).near(up.t)...)
+	for _, series := range named {
+		if up.point.isPromotedUp() && !labels.Equal(series.Metric, lset) {
+			others = append(slices.Clip(others), series)
+		} else {
+			own = own.with(beat(series.Floats).near(up.t)...)
+		}
 	}
-	for _, series := range unlocated {
+	for _, series := range others {
 		if beat(series.Floats).endsWithFailureBefore(up.t, own) {
 			ends = append(ends, seriesEnd{lset: series.Metric, t: up.t})
 		}
@@ -199,16 +261,23 @@ func (f *scrapeFinder) unlocatedBefore(ctx context.Context, up *item) (ends []se
 	return ends, err
 }
 
-// isLocatedUp reports whether the sample is the up of a loopback target with a location.
-func (it *item) isLocatedUp() bool {
-	isUp := it.point != nil && it.point.reportsScrape && it.point.isUp
-	return isUp && it.resource.loopback != "" && it.resource.loopback != it.resource.Instance
+// mayHaveOtherUps reports whether the sample is the up of a target whose failures may have had another name.
+func (it *item) mayHaveOtherUps() bool {
+	p := it.point
+	return p != nil && p.reportsScrape && p.isUp && (it.resource.isLocatedLoopback() || p.isPromotedUp())
 }
+
+func (r *resource) isLocatedLoopback() bool { return r.loopback != "" && r.loopback != r.Instance }
+
+// isPromotedUp reports whether the point is a scrape's up, from a time after its tenant first chose promoted attributes.
+func (p *point) isPromotedUp() bool { return p.reportsScrape && p.isUp && p.promoted.change >= 0 }
 
 // scrape is a resource of a collector's Prometheus receiver. A collector that splits batches may send part of a scrape in each.
 type scrape struct {
 	attributes pcommon.Map
-	t          int64 // 0 unless it has a report or a stale marker
+	index      int    // in its request
+	instance   string // if its attributes do not give its target's
+	t          int64  // 0 unless it has a report or a stale marker
 	hasUp      bool
 	reports    int // how many such gauges it has
 	hasMarkers bool

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -21,7 +23,8 @@ type followUp struct {
 	acquaint func()
 
 	parts     []scrape // of failed scrapes that may have other parts
-	resumed   []item   // ups that follow a gap
+	lacksInfo bool     // as in scrapeFinder
+	resumed   []item   // ups that follow a gap, with their labels
 	overtaken []overtaken
 	parted    []newVersion
 	succeeded []succeeded
@@ -43,12 +46,14 @@ type seriesEnd struct {
 	point uint32
 }
 
-func (f *followUp) plan(a *appender, parts []scrape) {
-	f.parts = parts
+func (f *followUp) plan(a *appender, scrapes *scrapeFinder) {
+	f.parts = scrapes.parts
+	f.lacksInfo = scrapes.lacksInfo
 	found := a.req.Findings()
 	f.parted = a.newVersions(found.Parted)
 	for _, token := range found.Resumed {
-		if it := a.items[token]; it.isLocatedUp() {
+		if it := a.items[token]; it.mayHaveOtherUps() {
+			it.lset = a.labeller.of(&it)
 			f.resumed = append(f.resumed, it)
 		}
 	}
@@ -59,14 +64,14 @@ func (f *followUp) plan(a *appender, parts []scrape) {
 }
 
 func (f *followUp) run(ctx context.Context) error {
-	stored := &scrapeFinder{history: f.History}
+	stored := &scrapeFinder{history: f.History, lacksInfo: f.lacksInfo}
 	for _, s := range f.parts {
 		if err := f.joinParts(ctx, stored, s); err != nil {
 			return err
 		}
 	}
 	for _, up := range f.resumed {
-		ends, err := stored.unlocatedBefore(ctx, &up)
+		ends, err := stored.failuresBefore(ctx, up.lset, &up)
 		if err != nil {
 			return err
 		}
@@ -98,11 +103,20 @@ var reports = [...]string{"up", "scrape_duration_seconds", "scrape_samples_scrap
 // joinParts moves the reports of a failed scrape to the target that has got its stale markers. Those came with a target_info.
 func (f *followUp) joinParts(ctx context.Context, stored *scrapeFinder, s scrape) error {
 	known, err := stored.targetsLike(ctx, s)
+	if err == nil {
+		err = f.findMarkers(ctx, known, s)
+	}
 	id := s.id()
 	owner := known.describedAt(id)
 	if err != nil || owner == "" {
 		return err
 	}
+	ups, err := stored.read(ctx, "up", s.t, targetLabels(id.job, owner)...)
+	if err != nil {
+		return err
+	}
+	s.hasMarkers = true
+	inherited := inheritedBy(s, nil, namesIn(ups)[owner])
 	for _, metric := range reports {
 		all, err := stored.read(ctx, metric, s.t, targetLabels(id.job, id.instance)...)
 		if err != nil {
@@ -111,11 +125,31 @@ func (f *followUp) joinParts(ctx context.Context, stored *scrapeFinder, s scrape
 		for _, series := range all {
 			if i, found := beat(series.Floats).search(s.t); found {
 				v := series.Floats[i].F
-				located := labels.NewBuilder(series.Metric).Set(model.InstanceLabel, owner).Labels()
-				f.copies = append(f.copies, item{lset: located, resource: new(resource), t: s.t, v: v})
+				located := labels.NewBuilder(series.Metric).Set(model.InstanceLabel, owner)
+				for _, l := range inherited {
+					located.Set(l.Name, cmp.Or(located.Get(l.Name), l.Value))
+				}
+				f.copies = append(f.copies, item{lset: located.Labels(), resource: new(resource), t: s.t, v: v})
 				f.ends = append(f.ends, seriesEnd{series.Metric, s.t, batch.Fingerprint(v)})
 			}
 		}
+	}
+	return nil
+}
+
+// findMarkers lets any sample at a failure's time stand for the target_info of a target that has none stored.
+func (f *followUp) findMarkers(ctx context.Context, known targets, s scrape) error {
+	if !f.lacksInfo || f.Times == nil {
+		return nil
+	}
+	id := s.id()
+	err := f.Times(ctx, []*labels.Matcher{{Name: model.JobLabel, Value: id.job}}, s.t, s.t, func(lset labels.Labels, _ []int64) {
+		if t := known[lset.Get(model.InstanceLabel)]; t != nil && t.instance != "" && t.instance != id.instance {
+			t.infos = beat{{T: s.t}}
+		}
+	})
+	if err != nil && !isLasting(err) {
+		return fault.Refused("reading the other part of a failed scrape: %w", err)
 	}
 	return nil
 }

@@ -43,6 +43,7 @@ type resource struct {
 	key            route.Key   // of those
 	attributes     pcommon.Map // as they were sent
 	promoted       []*promoted // by each change that has been looked at
+	inherited      labelList   // by a failed scrape, from its target's up
 	traits         batch.Traits
 	loopback       string // the id, if it is such an address
 	// variant is a hash of the attributes, where two targets may differ only in some that the instance leaves out. Otherwise it is 0.
@@ -116,6 +117,13 @@ func loopbackInstance(id string, attributes pcommon.Map) string {
 		return id
 	}
 	return prefixed(cmp.Or(place, id), digestOf(append(location, place, id)))
+}
+
+// isDerived reports whether an instance has the form that loopbackInstance gives a target with a location.
+func isDerived(instance string) bool {
+	i := strings.LastIndexByte(instance, '-')
+	hash, err := hex.DecodeString(instance[i+1:])
+	return i > 0 && err == nil && len(hash) == digestBytes
 }
 
 func prefixed(place, hash string) string {

@@ -2,8 +2,9 @@
 //
 // Series are named as Prometheus names them with its defaults and promote_scope_metadata: underscores and unit
 // suffixes, job and instance from the resource, the rest of the resource in target_info, and labels for the scope. A
-// point's labels are a function of the point, its scope (scope.go) and its resource (identity.go, promoted.go). The one exception
-// is the label that a shard gives one of two anonymous processes (package store/writers).
+// point's labels are a function of the point, its scope (scope.go) and its resource (identity.go, promoted.go). The exceptions
+// are the label that a shard gives one of two anonymous processes (package store/writers), and those that a failed scrape takes
+// from its target's earlier scrapes (failed.go, inherited.go).
 //
 // Delta temporality is rejected. No sample is made up, and what can be translated is stored, whatever else the request holds.
 //
@@ -112,7 +113,7 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 		return Partial{}, err
 	}
 
-	scrapes := scrapeFinder{history: r.History}
+	scrapes := scrapeFinder{history: r.History, lacksInfo: req.MayDrop(infoMetadata().Name)}
 	if err := scrapes.locateFailures(ctx, export.Metrics()); err != nil {
 		return Partial{}, err
 	}
@@ -120,8 +121,12 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 	if err != nil {
 		return Partial{}, err
 	}
+	if err := scrapes.inheritPromoted(ctx, export.Metrics(), schedule); err != nil {
+		return Partial{}, err
+	}
 	sent := export.Metrics().DataPointCount()
 	app := &appender{req: req, hasher: r.writer.Hasher(), names: r.names, schedule: schedule, senders: map[suspect.Sender]int{}}
+	app.inherited = scrapes.inherited
 	app.wasApart = func(metric string, it *item) (bool, error) { return scrapes.hasOwnSeries(ctx, metric, it) }
 	req.OnReject = app.reject
 	untranslated := app.translate(ctx, export.Metrics())
@@ -146,7 +151,7 @@ func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *fol
 	r.overlaps.learn(app)
 	next.acquaint = req.Acquaint()
 	if r.History != nil {
-		next.plan(app, scrapes.parts)
+		next.plan(app, &scrapes)
 	}
 	if err = errors.Join(untranslated, err, req.DroppedExemplars()); err == nil {
 		return Partial{}, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
@@ -61,6 +62,12 @@ func (b *labeller) promote(r *resource, rule promote.Rule) (list labelList) {
 		}
 		if len(list) > route.MaxLabels { // That is enough to have the series rejected.
 			break
+		}
+	}
+	for _, l := range r.inherited {
+		isListed := slices.ContainsFunc(rule.Names, func(attribute string) bool { return b.nameOf(attribute) == l.Name })
+		if isListed != rule.All && l.Name != model.InstanceLabel && list.index(l.Name) < 0 {
+			list = append(list, l)
 		}
 	}
 	return list

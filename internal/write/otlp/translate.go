@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"harborline.example/tidemark/internal/batch"
 )
 
 // usualItems is the most samples that get room before their memory is charged. A collector sends 8,192 points at a time.
@@ -19,11 +21,11 @@ const usualItems = 1 << 15
 func (a *appender) translate(ctx context.Context, all pmetric.Metrics) (first error) {
 	a.points = make([]point, 0, all.DataPointCount())
 	a.items = make([]item, 0, min(countSamples(all), usualItems))
-	for _, resource := range all.ResourceMetrics().All() {
+	for i, resource := range all.ResourceMetrics().All() {
 		if ctx.Err() != nil || a.req.Full() {
 			break
 		}
-		first = cmp.Or(first, a.addResource(ctx, resource))
+		first = cmp.Or(first, a.addResource(ctx, resource, a.inherited[i]))
 	}
 	a.finish()
 	return first
@@ -47,8 +49,9 @@ func countSamples(all pmetric.Metrics) int {
 	return n
 }
 
-func (a *appender) addResource(ctx context.Context, from pmetric.ResourceMetrics) (invalid error) {
+func (a *appender) addResource(ctx context.Context, from pmetric.ResourceMetrics, inherited labelList) (invalid error) {
 	r := identify(from.Resource().Attributes())
+	r.inherit(inherited)
 	a.numberSender(r)
 	a.keyResource(r)
 	badAttributes := checkAttributes(r.attributes)
@@ -154,6 +157,9 @@ func (a *appender) addPoint(h *header, m *metric) (*point, error) {
 	m.noteStart(p.claim.Start)
 	m.protect(p.attributes)
 	p.promoted = a.promotedBy(a.schedule.Index(p.t), m.resource)
+	if p.isPromotedUp() { // Its shard then tells when it follows a gap.
+		p.claim.Traits |= batch.Located
+	}
 	a.keyPoint(p)
 	return p, nil
 }

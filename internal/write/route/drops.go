@@ -29,6 +29,11 @@ func (w *Writer) dropRulesOf(scope tenant.Scope) *drop.Rules {
 	return w.cfg.Drops.DropRules(id)
 }
 
+// MayDrop reports whether a drop rule can match a series of a metric.
+func (r *Request) MayDrop(metric string) bool {
+	return r.drops != nil && new(drop.Pass).MayMatch(r.drops, metric)
+}
+
 // dropMatching takes out the series that a drop rule matches, with their samples and exemplars.
 func (r *Request) dropMatching() error {
 	if r.drops == nil || r.history || r.notes != nil || !r.canWait() {
