@@ -2,13 +2,11 @@ package operate
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
@@ -31,18 +29,6 @@ func restoredElsewhere(t *testing.T, c rig.Client) rig.Client {
 		require.Zero(t, out.Code, out.Err)
 	}
 	return other.Of(c.Tenant)
-}
-
-func TestAnyNumberOfReplicasCountOnceAgainstAQuota(t *testing.T) {
-	rig.Parallel(t)
-	shop, now := shopWithQuota(t, "--series", "10"), rig.Now(second)
-	var streams []promql.Series
-	for i := range 500 {
-		streams = append(streams, rig.Series(fmt.Sprintf(`g{__replica__="%d"}`, i), now, now, 1, func(int) float64 { return 1 }))
-	}
-	shop.Write(streams...)
-	stored := shop.Ask(rig.Query{Expr: "count(g)", End: now, EveryReplica: true}).Values()
-	require.Equal(t, []float64{500}, stored)
 }
 
 func TestATenantsRetentionOnlyHidesSamples(t *testing.T) {

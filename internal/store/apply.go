@@ -202,6 +202,7 @@ func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histo
 		return !sh.live.writes.Note(sh.live.metricAt(s, slot), slot, t) && !isBehind
 	}
 	isFirst := s.newest == noSamples
+	sh.noteKind(s, slot, isMarker(v, h))
 	sh.advance(s, slot, t)
 	isBehind := sh.arrivals.note(slot, t, s.gap)
 	if s.is(replicated | aStream) {
@@ -212,6 +213,23 @@ func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histo
 		sh.touch(slot)
 	}
 	return sh.tellAppend(s, slot, t) && !isFirst && !isBehind && !isRecounted
+}
+
+func isMarker(v float64, h *histogram.FloatHistogram) bool {
+	if h != nil {
+		v = h.Sum
+	}
+	return value.IsStaleNaN(v)
+}
+
+// noteKind keeps onlyMarkers, before a sample is stored. A stream stands for its series.
+func (sh *Shard) noteKind(s *series, slot uint32, isMarker bool) {
+	if s.is(aStream) {
+		s = sh.live.at(sh.replicas.Of(slot).Slot())
+	}
+	if !isMarker || s.newest == noSamples {
+		s.mark(onlyMarkers, isMarker)
+	}
 }
 
 // advance gives a series a new newest time.

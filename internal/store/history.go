@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/batch"
@@ -148,6 +150,7 @@ const mostRunSpan = mostInRun * 5 * 60_000
 // insertRun is putLate for floats at times at which their series has none.
 func (sh *Shard) insertRun(s *series, slot uint32, run []batch.Float) {
 	s.setIdle(0)
+	sh.noteKind(s, slot, !slices.ContainsFunc(run, func(f batch.Float) bool { return !value.IsStaleNaN(f.V) }))
 	e := sh.extra(slot)
 	sh.storeLate(e, run[0].T, run[0].V, nil)
 	before := extraBytes(e)

@@ -113,6 +113,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	if !sh.legacy.IsEmpty() && sh.legacy.Contradicts(slot, t, v, h) {
 		return batch.Conflict
 	}
+	sh.noteKind(sh.live.at(slot), slot, isMarker(v, h))
 	inserted, cause := sh.insertLate(slot, t, v, h, ws)
 	if s := sh.live.at(slot); inserted && s.is(replicated|aStream) {
 		sh.lowerOldest(slot, t)

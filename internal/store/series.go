@@ -59,6 +59,7 @@ const (
 	withExtra                      // see hasExtra
 	lacksOldest                    // its oldest time is math.MaxInt64, whatever its cohort's
 	ofHistograms                   // it has had a native histogram in order since the shard was opened
+	onlyMarkers                    // it has had stale markers and no other sample. A checkpoint forgets that.
 )
 
 func (s *series) mark(m marks, on bool) {

@@ -4,5 +4,5 @@ They were among the README's known issues. None loses data, gives a wrong answer
 
 | limit | why | test |
 |---|---|---|
-| A series counts once, however many replicas send it. | That is what the quota promises. A replica that returns under a new name would otherwise get 400. The nodes' series limit counts those beyond two. | `TestAnyNumberOfReplicasCountOnceAgainstAQuota` |
+| A series counts once, however many replicas send it. | That is what the quota promises. A replica that returns under a new name would otherwise get 400. The nodes' series limit counts those beyond two. | `TestAQuotaCountsASeriesReplicasOnceAndBoundsThem`, since they were [bounded](replicas-pass-the-quota.md) |
 | A tenant's retention frees no disk. | Raising it is promised to bring the samples back, so they must stay, in backups too. | `TestATenantsRetentionOnlyHidesSamples` |

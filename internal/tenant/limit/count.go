@@ -42,10 +42,21 @@ func (l *ledger) canTrustCountLocked(h *hearing) bool {
 	switch {
 	case l.term != h.term || l.quota != h.quota():
 		return false
-	case l.hasJustFailedLocked(), age < 2*l.paceLocked():
+	case l.hasJustFailedLocked():
+		return true
+	case h.New && !h.isLate && l.competesWithEndedLocked(h.Claim):
+		return !l.countedAt.Before(h.arrived)
+	case age < 2*l.paceLocked():
 		return true
 	}
 	return age < 2*maxCountAge && h.PerMetric == 0 && l.room.live+int64(len(h.Keys)) <= l.room.Quota
+}
+
+// competesWithEndedLocked reports whether a claim fits in the headroom only if series that have ended stay away. Its own request
+// may bring them back, so it takes a count from after the rest of that is stored. Rules' results wait for no such count.
+func (l *ledger) competesWithEndedLocked(c Claim) bool {
+	hasEnded := l.room.live > l.room.total
+	return hasEnded && !c.Computed && l.room.live+int64(len(c.Keys)) > l.room.bound()
 }
 
 func (l *ledger) hasJustFailedLocked() bool {

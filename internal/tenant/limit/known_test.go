@@ -74,3 +74,18 @@ func TestKnownAnOutageLetsARunawayPassItsCeiling(t *testing.T) {
 		knownbug.Open(w.t, "outage-lifts-ceiling", broken)
 	})
 }
+
+// Until the ended series come, the new ones could be a rollback, which must lose nothing.
+func TestKnownEndedSeriesThatComeBackAfterNewOnesPassTheCeiling(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		stored, added := samplesOf("m", 0, 200), samplesOf("m", 200, 200)
+		require.Zero(t, w.write(stored))
+		w.write(markers(stored))
+		w.write(added, stored)
+		var broken error
+		if n := w.active(); n > 225 {
+			broken = fmt.Errorf("a tenant with a quota of 100 has %d series", n)
+		}
+		knownbug.Open(w.t, "returns-pass-ceiling", broken)
+	})
+}

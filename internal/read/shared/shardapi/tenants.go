@@ -21,17 +21,25 @@ type SeriesKey struct {
 func AppendKeys(b []byte, keys []SeriesKey) []byte {
 	b = binary.AppendUvarint(b, uint64(len(keys)))
 	for _, k := range keys {
-		b = binary.AppendUvarint(b, uint64(k.Shard))
-		b = binary.LittleEndian.AppendUint64(b, k.Hi)
-		b = binary.LittleEndian.AppendUint64(b, k.Lo)
+		b = appendKey(b, k)
 	}
 	return b
+}
+
+func appendKey(b []byte, k SeriesKey) []byte {
+	b = binary.AppendUvarint(b, uint64(k.Shard))
+	b = binary.LittleEndian.AppendUint64(b, k.Hi)
+	return binary.LittleEndian.AppendUint64(b, k.Lo)
+}
+
+func readKey(r *wire.Reader) SeriesKey {
+	return SeriesKey{cluster.ShardID(r.Uvarint()), r.Uint64(), r.Uint64()}
 }
 
 // ReadKeys decodes what AppendKeys wrote.
 func ReadKeys(r *wire.Reader) (keys []SeriesKey) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		keys = append(keys, SeriesKey{cluster.ShardID(r.Uvarint()), r.Uint64(), r.Uint64()})
+		keys = append(keys, readKey(r))
 	}
 	return keys
 }
@@ -42,6 +50,14 @@ func appendKeys(b []byte, f wire.Field, keys []SeriesKey) []byte {
 	}
 	return f.Append(b, func(b []byte) []byte { return AppendKeys(b, keys) })
 }
+
+// Replicas names the streams that a series has in memory.
+type Replicas struct {
+	Series SeriesKey
+	Names  []string
+}
+
+func (r Replicas) append(b []byte) []byte { return wire.AppendStrings(appendKey(b, r.Series), r.Names) }
 
 // KeysOn returns those of the request's keys that are on a shard.
 func (r *LookupRequest) KeysOn(shard cluster.ShardID) []SeriesKey {
