@@ -52,7 +52,7 @@ until a flapping target's old series return, it looks just like a rollback.
 | **the series of the metrics that grew** | 3 quotas | loses none | loses 60 of 80 |
 | all, but only after a count has found the tenant past its ceiling | 4 quotas | loses none | not run; the bound would not apply |
 
-The last is closer to the promise. It was built and not kept, since it needs a looser bound in `TestARunawayWhoseTargetFlapsStopsAtThreeTimesTheQuota`. The remaining loss is a [known issue](../docs/known-issues.md#tenants).
+The last is closer to the promise. It was built and not kept, since it needs a looser bound in `TestARunawayWhoseTargetFlapsStopsAtThreeTimesTheQuota`. The remaining loss is a [known issue](../README.md#known-issues).
 
 ## What stays
 

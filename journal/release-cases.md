@@ -23,7 +23,7 @@ Its test had checked the mechanism, a limit on retries, so it was turned round w
 
 ## Misses that stay
 
-[The known issues](../docs/known-issues.md) have the first two, and the return of a zone to full cores.
+[The known issues](../README.md#known-issues) have the first two, and the return of a zone to full cores.
 
 | case | this build | 0.5.0 |
 |---|---|---|

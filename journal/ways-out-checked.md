@@ -10,7 +10,7 @@ gateway refuses a request whose two copies differ. A reply header that names the
 `pinned_tenants` does the same for commands, with a hash that the page cannot compute. A gateway of 0.5.0 ignores the parameter.
 
 **The page said "No spike lies between the steps" while a whole series lay there.** It now counts such series, but still does not draw them.
-That, and links that outlast the default tenant's name, are [known issues](../docs/known-issues.md).
+That, and links that outlast the default tenant's name, are [known issues](../README.md#known-issues).
 
 **`all_tenants=true` shows what a tenant's retention hides,** with any unbound read token. The engine does that on purpose, for queries too, and the manual now says so.
 

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists, or a limit that
+// Package knownbug marks a test as expected to fail, for a bug that README.md lists, or a limit that
 // docs/internals/faults.md does.
 package knownbug
 
@@ -9,7 +9,7 @@ import "testing"
 func Open(t testing.TB, name string, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Errorf("the known bug %s is gone: assert the right behaviour here, and remove its row from docs/known-issues.md", name)
+		t.Errorf("the known bug %s is gone: assert the right behaviour here, and remove its row from README.md", name)
 		return
 	}
 	t.Logf("expected failure, the known bug %s: %v", name, broken)
