@@ -29,17 +29,13 @@ import (
 // unnamedStream numbers the streams of samples with no replica's name.
 type unnamedStream int
 
-const (
-	plainStream unnamedStream = 1
-	// sparePrefix begins the names of the other streams. It sorts after the usual names of replicas, which queries thus prefer.
-	sparePrefix = "~unnamed-"
-)
+const plainStream unnamedStream = 1
 
 func (s unnamedStream) name() string {
 	if s == plainStream {
 		return ""
 	}
-	return sparePrefix + strconv.Itoa(int(s))
+	return batch.SparePrefix + strconv.Itoa(int(s))
 }
 
 // parseStream is the inverse of name. It returns false for a replica's name.
@@ -47,7 +43,7 @@ func parseStream(name string) (unnamedStream, bool) {
 	if name == "" {
 		return plainStream, true
 	}
-	number, isSpare := strings.CutPrefix(name, sparePrefix)
+	number, isSpare := strings.CutPrefix(name, batch.SparePrefix)
 	n, err := strconv.Atoi(number)
 	return unnamedStream(n), isSpare && err == nil && unnamedStream(n) > plainStream
 }

@@ -113,6 +113,10 @@ const (
 // It sorts last, since 0.4.0 takes it for a replica's name.
 const FilledStream = "~~backfill"
 
+// SparePrefix begins the values of StreamLabel under which a load keeps one source's unnamed samples apart from another's.
+// It sorts after the usual names of replicas, which queries thus prefer.
+const SparePrefix = "~unnamed-"
+
 // RevisionPrefix begins the values of StreamLabel under which a repair of rules replaces recorded samples. They need level.Grown.
 const RevisionPrefix = "~~revision-"
 

@@ -482,7 +482,7 @@ func (sh *Shard) adoptRewritten(
 	}
 	sh.live.findEarliest()
 	sh.chooser.ForgetDeleted(d, r, newest)
-	sh.recount(time.Now())
+	sh.recount(sh.Now())
 }
 
 // liveSpans returns, by slot, the ranges that the removal's live series have in some files.

@@ -57,6 +57,8 @@ type Stream struct {
 	Role Role
 	// Replica is the same in all series, unlike a rank. It is 0 for a sender with no name. Choose does not need it.
 	Replica uint32
+	// IsSpare says that its samples came with no replica's name, and have a stream of their own only since a load has kept them apart.
+	IsSpare bool
 }
 
 // Run says that samples [From, To) of the stream with rank Stream are shown.

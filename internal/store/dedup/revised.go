@@ -30,7 +30,7 @@ func overlay(runs []Run, streams []Stream, revised Run) (merged []Run) {
 	times := streams[revised.Stream].T
 	for _, run := range runs {
 		s := streams[run.Stream]
-		isOfReplica := s.Role == Sent && s.Replica != 0
+		isOfReplica := s.Role == Sent && s.Replica != 0 && !s.IsSpare
 		for i := run.From; i < run.To; i++ {
 			t := s.T[i] + run.Delay
 			for ; next < revised.To && times[next] < t; next++ {

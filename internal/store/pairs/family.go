@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
@@ -33,6 +35,7 @@ type family struct {
 	// choose sets these.
 	replicas []turn.Replica   // by rank
 	roles    []dedup.Role     // likewise
+	spare    []bool           // likewise
 	streams  [][]dedup.Stream // by member and rank
 	runs     [][]dedup.Run    // by member
 	ends     []int64          // likewise: the time of the last sample, before kin have moved any
@@ -266,8 +269,10 @@ func (f *family) findReplicas(in segment.Range) (err error) {
 			list = slices.Insert(list, 0, turn.Unnamed)
 		}
 		f.roles = f.roles[:0]
+		f.spare = f.spare[:0]
 		for _, r := range list {
 			f.roles = append(f.roles, dedup.RoleOf(names[r].name))
+			f.spare = append(f.spare, strings.HasPrefix(names[r].name, batch.SparePrefix))
 		}
 	})
 	f.replicas = list
@@ -331,7 +336,7 @@ func (f *family) loadStreams(from int64, in segment.Range, budgeted bool) error 
 				return errTooMuchWork
 			}
 			f.work += streamWork + len(dst.T)
-			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V, Role: f.roles[rank], Replica: uint32(replica)})
+			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V, Role: f.roles[rank], Replica: uint32(replica), IsSpare: f.spare[rank]})
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -224,7 +225,7 @@ func streamsOf(series map[string][]Sample, replicas []string) (streams []dedup.S
 		slices.SortFunc(list, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
 		list = slices.CompactFunc(list, func(a, b Sample) bool { return a.T == b.T })
 		series[replica] = list
-		stream := dedup.Stream{Role: dedup.RoleOf(replica)}
+		stream := dedup.Stream{Role: dedup.RoleOf(replica), IsSpare: strings.HasPrefix(replica, batch.SparePrefix)}
 		if replica != "" {
 			stream.Replica = uint32(rank + 1)
 		}
