@@ -150,3 +150,28 @@ func TestAnotherTenantsDeletionBarsNoRepairAfterARestart(t *testing.T) {
 		require.NotEmpty(t, sh.DeletedSince(stored("billing", selector), cluster.Position{}), selector)
 	}
 }
+
+// By this a rule tells whether retention has taken a sample from its windows.
+func TestARuleHearsOfTheFirstSampleLongAfterItHasExpired(t *testing.T) {
+	const hour = 3600_000
+	sh := storetest.New(t)
+	sh.Append(labels.FromStrings("__name__", "m", "pod", "first"), hour, 1)
+	sh.Append(labels.FromStrings("__name__", "ended"), hour, 1)
+	check := func() {
+		for _, selector := range []string{`m`, `m{pod="first"}`, `{pod="first"}`, `ended`} {
+			require.LessOrEqual(t, sh.WrittenSince(matchersOf(t, selector), cluster.Position{}, math.MaxInt64), int64(hour), selector)
+		}
+	}
+	for now := int64(2 * hour); now < 12*hour; now += hour {
+		for i := range int64(100) {
+			sh.Append(labels.FromStrings("__name__", "m", "pod", "second"), now+i*1000, 1)
+		}
+		sh.Sweep(now - 3*hour)
+		sh.Flush()
+		check()
+	}
+	sh.Reopen()
+	check()
+	sh.Append(labels.FromStrings("__name__", "ended"), 12*hour, 1)
+	check()
+}

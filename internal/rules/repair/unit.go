@@ -18,9 +18,10 @@ import (
 type Unit struct {
 	Rules []*ruleset.Rule // in their group's order. The first holds the State.
 
-	grid  schedule.Grid // of the samples
-	text  uint64        // a hash of all that decides the samples
-	group ruleset.Index // of only its own
+	grid      schedule.Grid // of the samples
+	text      uint64        // a hash of all that decides the samples
+	unordered uint64        // likewise, but for the order of its sources
+	group     ruleset.Index // of only its own
 }
 
 // Units returns a group's units, by the ID of each rule in them.
@@ -43,6 +44,7 @@ func Units(g *ruleset.Group) map[uint64]*Unit {
 		}
 		u.Rules = append(u.Rules, r)
 		u.text = xxhash.Sum64String(fmt.Sprint(u.text, grid, g.Spec.Limit, r.Identity, r.Query))
+		u.unordered = xxhash.Sum64String(fmt.Sprint(u.unordered, grid, g.Spec.Limit, r.Identity, r.Query))
 		if earlier, later := u.allSources(r); len(later) > 0 {
 			u.text = xxhash.Sum64String(fmt.Sprint(u.text, identities(earlier), identities(later)))
 		}
@@ -66,6 +68,9 @@ func identities(rules []*ruleset.Rule) (all []uint64) {
 
 // Text is equal for the texts of a unit that give the same samples.
 func (u *Unit) Text() uint64 { return u.text }
+
+// UnorderedText is the Text in the eras that 0.6.0 has saved. It differs only if the unit reads a later rule of its group.
+func (u *Unit) UnorderedText() uint64 { return u.unordered }
 
 // output selects all series that the unit may write.
 func (u *Unit) output() []*labels.Matcher {

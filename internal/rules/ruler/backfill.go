@@ -19,6 +19,7 @@ import (
 
 // Backfilled samples are recorded samples. Any gateway may run a backfill, so it tells each group's owner in a register which
 // times it has filled. The owner takes those into its rules' eras, and repairs them as it does the live ones.
+// That needs level.Repaired, since an owner that runs 0.6.0 would never answer.
 
 // A backfill asks every backfillPoll whether its times are repaired, until they have made no progress for backfillPatience.
 const backfillPoll, backfillPatience = 250 * time.Millisecond, 3 * time.Minute
@@ -62,7 +63,7 @@ func (b *Backfill) unitOf(rule *ruleset.Rule) *repair.Unit {
 
 // Begin must precede a rule's first query. It returns the times that the repair covers already.
 func (b *Backfill) Begin(ctx context.Context, rule *ruleset.Rule) (covered repair.Stretches) {
-	if b.ruler.Level() < level.Grown {
+	if b.ruler.Level() < level.Repaired {
 		return nil
 	}
 	u := b.unitOf(rule)
@@ -226,13 +227,13 @@ func (w *worker) backfills() []filledGroup {
 	return w.repairs.filled.list
 }
 
-// adoptBackfills takes the times that backfills have filled into the state of a unit that has had its first look.
+// adoptBackfills takes the times that backfills have filled into the state of a unit.
 func (r *round) adoptBackfills(ctx context.Context, u *repair.Unit) {
 	id := u.Rules[0].ID
 	for _, backfill := range r.backfills() {
 		state := r.next.Rules[id]
 		filled, ok := backfill.Units[id]
-		if !ok || backfill.Number <= state.Repair.Backfill || len(state.Repair.Eras) == 0 {
+		if !ok || backfill.Number <= state.Repair.Backfill {
 			continue
 		}
 		w := r.repairs.watchingOf(id)
@@ -245,7 +246,7 @@ func (r *round) adoptBackfills(ctx context.Context, u *repair.Unit) {
 			}
 			_, evaluated := r.progressOf(u)
 			var late repair.Stretch
-			state.Repair, late = state.Repair.Adopting(filled, look, answers[0], evaluated)
+			state.Repair, late = state.Repair.Evaluating(u, evaluated).Adopting(filled, look, answers[0], evaluated)
 			w.lateInPass = w.lateInPass.With(late)
 		}
 		w.nextLook = 0 // The backfill may also have filled what the live times read.

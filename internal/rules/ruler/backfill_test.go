@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/history"
 	"harborline.example/tidemark/internal/rules/repair"
@@ -152,5 +154,18 @@ func TestABackfillAndARepairFillAHoleOnce(t *testing.T) {
 		for i, p := range samples[1:] {
 			require.EqualValues(t, 600_000, p.T-samples[i].T)
 		}
+	})
+}
+
+func TestABackfillWaitsForNoOwnerBeforeTheUpgradeIsFinalized(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.level = level.Grown
+		g := w.start("a", 0, nil)
+		g.load(groupOf("g", `{record: n, expr: count(load)}`))
+		g.sendLoad("a", 1, -time.Hour, time.Hour)
+		g.mustBackfill(10 * time.Minute)
+		require.Zero(t, g.ruler.mirror.Get(filledPrefix+"/test/g").Version)
+		require.NotEmpty(t, g.samples("n{}"))
 	})
 }

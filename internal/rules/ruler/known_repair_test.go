@@ -3,6 +3,7 @@ package ruler
 import (
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -94,5 +95,46 @@ func TestKnownARepairReplacesASendersSampleWhereTheRuleHadNoResult(t *testing.T)
 			replaced = errors.New("the sender's sample is hidden")
 		}
 		knownbug.Open(t, "repair-replaces-senders-sample", replaced)
+	})
+}
+
+func TestKnownALoopThroughTwoGroupsGetsNoRepair(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load(`groups:
+- {name: g, interval: 10s, rules: [{record: peak, expr: "max(load or label_replace(copy, 'pod', 'earlier', '', ''))"}]}
+- {name: h, interval: 10s, rules: [{record: copy, expr: peak}]}`)
+		g.sendLoad("a", 1, -time.Minute, time.Hour)
+		time.Sleep(2 * time.Minute)
+		g.sendLoad("b", 5, -90*time.Second, -80*time.Second)
+		time.Sleep(2 * time.Minute)
+		var wrong error
+		if !g.isLive("peak offset 150s == 5") {
+			require.NotZero(t, g.state("peak").Repair.GivenUp, "the rule says so")
+			wrong = errors.New("the peak lacks the late samples")
+		}
+		knownbug.Open(t, "loop-across-groups-gets-no-repair", wrong)
+	})
+}
+
+func TestKnownTheTimesOfABackfillWhoseGatewayDiedGetNoRepair(t *testing.T) {
+	scenario(t, `{record: n, expr: count(load)}`, func(t *testing.T, g *gateway) {
+		g.sendLoad("a", 1, -time.Hour, time.Hour)
+		time.Sleep(time.Minute)
+		rule, _ := g.rule("n")
+		left := promql.Series{Metric: labels.FromStrings("__name__", "n")} // by a backfill that could not hand its times over
+		times := rule.Group.Grid.Span(time.Now().Add(-10*time.Minute).UnixMilli(), math.MaxInt64, 20)
+		for i := range times.N {
+			left.Floats = append(left.Floats, promql.FPoint{T: times.At(i), F: 1})
+		}
+		_, err := g.store(left)
+		require.NoError(t, err)
+		g.mustBackfill(10 * time.Minute)
+		g.sendLoad("b", 1, -time.Hour, time.Hour)
+		time.Sleep(time.Minute)
+		var wrong error
+		if !g.isLive("min_over_time(n[1h]) == 2") {
+			wrong = errors.New("the backfilled samples lack the late series")
+		}
+		knownbug.Open(t, "killed-backfill-gets-no-repair", wrong)
 	})
 }

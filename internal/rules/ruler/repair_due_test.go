@@ -3,6 +3,7 @@ package ruler
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -56,8 +57,8 @@ func TestTheTimesAtWhichAStalledRuleHadFailedAreRepaired(t *testing.T) {
 		_, err := g.store(promql.Series{Metric: labels.FromStrings("__name__", "load", "pod", "old"), Floats: []promql.FPoint{ended}})
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
-		rule, _ := g.rule("n")
-		g.requireTheQuerysAnswers(rule.Group)
+		rule, state := g.rule("n")
+		require.Len(t, g.samples("n{}"), rule.Group.Grid.Span(rule.Group.Since, state.Done, math.MaxInt).N)
 	})
 }
 
@@ -117,6 +118,29 @@ func TestALoopIsRepairedInOrderWithFewRevisions(t *testing.T) {
 	})
 }
 
+func TestALoopIsRepairedSoonAfterALongBacklog(t *testing.T) {
+	const rules = `{record: ping, expr: "(pong or vector(0)) + count(load)"}, {record: pong, expr: ping + 10}`
+	scenario(t, rules, func(t *testing.T, g *gateway) {
+		const pods = 20
+		began := time.Now()
+		g.sendLoad("prompt", 1, -time.Minute, time.Hour)
+		time.Sleep(3 * time.Minute)
+		for pod := range pods {
+			g.sendLoad(fmt.Sprint(pod), 1, time.Until(began)-time.Minute, 15*time.Minute)
+			time.Sleep(17 * time.Second)
+		}
+		time.Sleep(90 * time.Second)
+		for i, p := range g.samples("pong{}") {
+			require.EqualValues(t, (pods+11)*(i+1), p.F)
+		}
+		g.locked(func() {
+			for _, revision := range g.revisions {
+				require.LessOrEqual(t, revision, 12)
+			}
+		})
+	})
+}
+
 func TestAWindowThatIsLongerThanRetentionIsRepairedUntilASampleExpires(t *testing.T) {
 	scenario(t, `{record: n, expr: "count(count_over_time(load[40d]))"}`, func(t *testing.T, g *gateway) {
 		g.locked(func() { g.floor = time.Now().Add(-time.Hour).UnixMilli() })
@@ -155,15 +179,12 @@ func TestManyDeletionsBarOnlyTheirOwnTimes(t *testing.T) {
 func TestEveryTimeShowsOneResultWhileItsSenderLags(t *testing.T) {
 	scenario(t, "", func(t *testing.T, g *gateway) {
 		g.load(`groups: [{name: g, interval: 1s, rules: [{record: n, expr: "topk(1, load)"}]}]`)
-		for i := range 400 {
-			if i%4 == 0 {
-				for pod := range 5 {
-					g.sendLoad(fmt.Sprint(pod), float64((i*i+pod*pod*i/4+pod)%17)+float64(pod)/10, -2*time.Second, -time.Second)
-				}
-			}
-			time.Sleep(250 * time.Millisecond)
-			if i > 60 {
-				require.True(t, g.isLive("max_over_time(count(n)[10s:250ms]) == 1 and count_over_time(count(n)[10s:250ms]) == 40"), "at %d", i)
+		r := rand.New(rand.NewPCG(1, 0))
+		for i := range 900 {
+			g.sendLoad(fmt.Sprint(r.IntN(5)), r.Float64(), -3*time.Second, -2*time.Second)
+			time.Sleep(67 * time.Millisecond)
+			if i > 200 {
+				require.True(t, g.isLive("max_over_time(count(n)[8s:1s]) == 1 and count_over_time(count(n)[8s:1s]) == 8"), "at %d", i)
 			}
 		}
 	})

@@ -132,7 +132,7 @@ const disturbedRules = `groups:
   - {record: changing, expr: %q}
   - {record: kept, expr: "(sum(doomed) or vector(0)) + (count(work) or vector(0))"}`
 
-// Senders lag, and gateways fail, while an operator edits a rule, deletes an input, blocks queries and lowers a quota.
+// Senders lag, and gateways fail, while an operator edits a rule, deletes an input, blocks queries, lowers a quota and backfills.
 func TestRecordedSamplesEndAsTheQueryGivesThemWhateverAnOperatorDoes(t *testing.T) {
 	t.Parallel()
 	texts := []string{"sum(work)", "vector(7)", "10 * max by (pod) (work)"}
@@ -153,14 +153,24 @@ func TestRecordedSamplesEndAsTheQueryGivesThemWhateverAnOperatorDoes(t *testing.
 		edit()
 		w.gateways["a"].send("doomed", 100, -time.Minute, 2*time.Hour)
 		began := time.Now()
+		sendHistory := func(pod int) {
+			history := promql.Series{Metric: labels.FromStrings("__name__", "work", "pod", fmt.Sprint(pod))}
+			for at := began.Add(-time.Duration(2+r.IntN(8)) * time.Minute); at.Before(began); at = at.Add(20 * time.Second) {
+				history.Floats = append(history.Floats, promql.FPoint{T: at.UnixMilli(), F: float64(r.IntN(50)) + float64(pod)/1000})
+			}
+			_, err := w.store(history)
+			require.NoError(t, err)
+		}
+		sendHistory(10)
+		filledFrom := began
 		var senders sync.WaitGroup
 		for pod := range 3 {
 			own := rand.New(rand.NewPCG(r.Uint64(), 0))
 			senders.Go(func() { w.lagBehind(own, pod, length) })
 		}
 		wait := func(most time.Duration) { time.Sleep(time.Duration(r.Int64N(int64(most)))) }
-		for time.Since(began) < length+time.Minute {
-			switch r.IntN(5) {
+		for step := 0; time.Since(began) < length+time.Minute; step++ {
+			switch r.IntN(7) {
 			case 0:
 				edit()
 			case 1:
@@ -174,6 +184,12 @@ func TestRecordedSamplesEndAsTheQueryGivesThemWhateverAnOperatorDoes(t *testing.
 				wait(30 * time.Second)
 				cure()
 				time.Sleep(10 * time.Second)
+			case 5:
+				filledFrom = began.Add(-5 * time.Minute)
+				_, err := w.gateways["a"].backfill(time.Since(filledFrom))
+				require.NoError(t, err)
+			case 6:
+				sendHistory(11 + step)
 			}
 			wait(time.Minute)
 			w.locked(func() { w.blocked, w.isAtQuota = "", false })
@@ -183,6 +199,9 @@ func TestRecordedSamplesEndAsTheQueryGivesThemWhateverAnOperatorDoes(t *testing.
 
 		steady, _ := w.gateways["a"].rule("parts")
 		w.requireTheQuerysAnswers(steady.Group)
+		filled := *steady.Group
+		filled.Since = filledFrom.UnixMilli() + filled.Offset
+		w.requireTheAnswersUntil(&filled, filled.Rules[:4], began.UnixMilli()) // A loop cannot be backfilled.
 		for i, rule := range edits {
 			until := time.Now().Add(-time.Minute).UnixMilli()
 			if i+1 < len(edits) {
@@ -191,7 +210,7 @@ func TestRecordedSamplesEndAsTheQueryGivesThemWhateverAnOperatorDoes(t *testing.
 			w.requireTheAnswersUntil(rule.Group, []*ruleset.Rule{rule}, until)
 		}
 		for _, p := range w.samples("kept{}") {
-			if p.F < 100 { // Only a rule that was held up for minutes can have come after a deletion.
+			if p.F < 100 && p.T > began.UnixMilli() { // Only a rule that was held up for minutes can have come after a deletion.
 				require.True(t, w.wasRemovedBefore("doomed", "kept", p.T), "a deletion has changed the sample at %d", p.T)
 			}
 		}

@@ -97,6 +97,7 @@ func (r *round) takeRepairs() {
 	if hasRevised { // The rules that read the revisions follow at once.
 		for _, w := range r.repairs.rules {
 			w.nextLook = 0
+			w.followsRevisions = true
 		}
 	}
 }
@@ -147,14 +148,26 @@ func (r *round) planRepairs() (passes []*repairPass) {
 	maps.DeleteFunc(r.repairs.rules, func(id uint64, _ *watching) bool { return !holders[id] })
 	// The oldest come first, so that a job which runs out of time leaves no rule out for good.
 	slices.SortStableFunc(passes, func(a, b *repairPass) int { return cmp.Compare(a.Times.From, b.Times.From) })
-	// The rules of a loop read each other's earlier results, so only the one with the oldest time goes on.
-	loops := 0
-	return slices.DeleteFunc(passes, func(p *repairPass) bool {
-		if p.InOrder && !p.isRetry {
-			loops++
-			return loops > 1
-		}
+	return slices.DeleteFunc(passes, r.isAheadOfLoop)
+}
+
+// isAheadOfLoop reports whether a pass of a loop would read a result that is due itself, and so be outdated at once.
+func (r *round) isAheadOfLoop(p *repairPass) bool {
+	if !p.InOrder || p.isRetry {
 		return false
+	}
+	own := r.index().Writers(p.Unit.Rules[0].Name, nil)
+	i := slices.IndexFunc(own, func(rule *ruleset.Rule) bool { return rule.Group.Key == r.key && rule.ID == p.id })
+	if i < 0 {
+		return false
+	}
+	upstream, _ := r.index().UpstreamRules(own[i], maxUpstream)
+	return slices.ContainsFunc(upstream, func(source *ruleset.Rule) bool {
+		due := r.next.Rules[source.ID].Repair.Due()
+		if source.Group.Key != r.key || len(due) == 0 {
+			return false
+		}
+		return due[0].From < p.Times.From || (due[0].From == p.Times.From && source.Precedes(own[i]))
 	})
 }
 
@@ -170,7 +183,11 @@ func (r *round) planPass(current *repair.Unit, w *watching) *repairPass {
 		p.MaxSteps = min(p.MaxSteps, cmp.Or(maxSteps, passSteps))
 		return p
 	}
-	return r.firstPass(current, w.pace.Ready(state, r.now), w)
+	p := r.firstPass(current, w.pace.Ready(state, r.now), w)
+	if p != nil && p.InOrder && p.Times.From > r.next.Rules[p.id].Repair.Due()[0].From { // An earlier time is backing off.
+		return nil
+	}
+	return p
 }
 
 // firstPass returns a pass over the first of some times, or nil. It gives up those that no pass can repair.

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -28,6 +29,8 @@ type watching struct {
 	notBefore  int64 // for the next pass, if the last has failed
 	maxSteps   int   // of the next pass, if one has been too large
 	lateInPass repair.Stretch
+	// followsRevisions says that passes of the group have revised samples since the last look.
+	followsRevisions bool
 
 	loop     repair.Loop // that loopUnit is in loopIn
 	loopIn   *catalog
@@ -66,6 +69,7 @@ func (r *round) earlierUnit(id, text uint64) *repair.Unit {
 		r.texts = map[uint64]*repair.Unit{}
 		for _, g := range r.textsOf(r.rules) {
 			for _, u := range repair.Units(g) {
+				r.texts[u.UnorderedText()] = cmp.Or(r.texts[u.UnorderedText()], u)
 				r.texts[u.Text()] = u
 			}
 		}
@@ -198,6 +202,7 @@ func (r *round) noteChanges(u *repair.Unit, look repair.Look, changes repair.Cha
 	id := u.Rules[0].ID
 	_, evaluated := r.progressOf(u)
 	state := r.next.Rules[id]
+	wasDue := state.Repair.DueHull
 	next, late, isNews := state.Repair.Noting(look, changes, evaluated)
 	state.Repair = next
 	r.next.Rules[id] = state
@@ -205,6 +210,12 @@ func (r *round) noteChanges(u *repair.Unit, look repair.Look, changes repair.Cha
 
 	w := r.repairs.rules[id]
 	w.lateInPass = w.lateInPass.With(late)
+	// Each revision of a loop is a late sample for its next time. That is no backlog, which would make those times wait.
+	isOwnDoing := w.loop == repair.OrderedLoop && (w.followsRevisions || r.repairs.job != nil)
+	if isOwnDoing && !wasDue.IsEmpty() && late.From >= wasDue.From {
+		late = repair.Stretch{}
+	}
+	w.followsRevisions = false
 	w.pace.Looked(late, r.now)
 }
 
