@@ -17,7 +17,7 @@ import (
 const (
 	minSweepEvery = 5 * time.Second
 	maxSweepEvery = store.MaxSweepEvery
-	// A floor that is so far ahead of a shard's does not wait for the next sweep. Someone has lowered the retention.
+	// A floor that is so far ahead of a shard's does not wait for the next step. Someone has lowered the retention.
 	floorLeap = 6 * maxSweepEvery
 
 	// A shard that has grown by one series in grownShare, and by leastGrowth, may be in a rollout. Retiring any series takes a pass
@@ -35,8 +35,9 @@ type sweeper struct {
 	sweeps   uint64        // of the shard, when last looked at
 	sweptAt  time.Duration // not before the last of them
 
-	flooredAt time.Duration // when the floor was last logged; 0 if that is not known
-	loggedAt  time.Duration // when this node last offered an entry
+	offeredFloor int64         // by this node
+	flooredAt    time.Duration // when it was
+	loggedAt     time.Duration // when this node last offered a sweep, or series that have ended
 
 	// inParts is set while an upkeep is being logged in parts. Only the atomic fields may be used outside the upkeep loop.
 	inParts    atomic.Bool
@@ -60,7 +61,6 @@ func (s *sweeper) watch(sweeps uint64, now, every time.Duration, phase float64) 
 		s.sweptAt = now + spread/4
 	case sweeps != s.sweeps:
 		s.sweptAt = now
-		s.flooredAt = now
 	}
 	s.watching = true
 	s.sweeps = sweeps
@@ -80,14 +80,14 @@ func (s *sweeper) noteSize(sh *store.Shard) {
 }
 
 // due returns the entry that the shard's primary should log now, or nil. cullEvery is as in search.
-func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.Duration, phase float64) *batch.Upkeep {
-	u, moves := batch.Upkeep{Floor: floor}, now-s.flooredAt >= every
-	if s.flooredAt == 0 {
-		s.flooredAt, moves = now-time.Duration(phase*float64(every)), sh.Floor() == math.MinInt64 && floor != math.MinInt64
-	} else if moves {
+func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.Duration) *batch.Upkeep {
+	u := batch.Upkeep{Floor: floor}
+	moves := floor > sh.Floor() && (floor != s.offeredFloor || now-s.flooredAt >= minSweepEvery)
+	if moves {
+		s.offeredFloor = floor
 		s.flooredAt = now
 	}
-	if now-s.sweptAt >= every && (moves || now-s.loggedAt >= minSweepEvery) {
+	if now-s.sweptAt >= every && now-s.loggedAt >= minSweepEvery {
 		u.Sweep = s.sweeps + 1
 	}
 	u.Ended = s.search(sh, cullEvery, now)
@@ -97,7 +97,9 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.D
 		}
 		return nil
 	}
-	s.loggedAt = now
+	if u.Sweep != 0 || len(u.Ended) > 0 {
+		s.loggedAt = now
+	}
 	return &u
 }
 
@@ -135,11 +137,13 @@ func (s *sweeper) search(sh *store.Shard, cullEvery, now time.Duration) (confirm
 	return confirmed
 }
 
-// hurry makes the floor due, unless an entry was only just offered.
-func (s *sweeper) hurry(now, every time.Duration) {
-	if now-s.loggedAt >= minSweepEvery {
-		s.flooredAt = now - every
+// floorStep returns the floor that shards log. It moves once a period, on all at once, so that a query seldom meets two.
+func floorStep(floor int64, every time.Duration) int64 {
+	if floor == math.MinInt64 {
+		return floor
 	}
+	step := every.Milliseconds()
+	return floor - (floor%step+step)%step
 }
 
 // sweep logs the upkeep that is due in the shards that this node leads.
@@ -160,13 +164,14 @@ func (h *Host) sweep() {
 	now, cullEvery, nodes := h.now(), time.Duration(h.series.cullEvery.Load()), m.CountLive(cluster.Node)
 	for _, s := range h.led() {
 		if sh := s.held.Load(); sh != nil && s.sweeper.watching && !s.sweeper.inParts.Load() {
+			floor := floorStep(m.Floor, every)
 			leapt := m.Floor > sh.Floor()+floorLeap.Milliseconds()
 			if leapt || (m.Floor > sh.Floor() && h.cramped(s.id)) {
-				s.sweeper.hurry(now, every)
+				floor = m.Floor
 			}
 			s.sweeper.waits = wave == 0
 			s.sweeper.isCrowded = h.series.isCrowded.Load()
-			u := s.sweeper.due(sh, m.Floor, cullEvery, now, every, s.phase())
+			u := s.sweeper.due(sh, floor, cullEvery, now, every)
 			if u != nil {
 				u.Ended = u.Ended[:min(len(u.Ended), wave)] // The next search finds the rest again.
 				wave -= len(u.Ended)

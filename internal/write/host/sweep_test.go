@@ -51,7 +51,7 @@ func TestSeriesRetireOnTimeWhoeverLeads(t *testing.T) {
 				for i := range replicas {
 					replicas[i].watch(sh.Sweeps(), now, maxSweepEvery, 15.0/16)
 				}
-				if u := replicas[primary].due(sh.Shard, 0, faults.cullEvery, now, maxSweepEvery, 15.0/16); u != nil {
+				if u := replicas[primary].due(sh.Shard, 0, faults.cullEvery, now, maxSweepEvery); u != nil {
 					sh.Entry(u.Append(nil))
 				}
 			}
@@ -80,7 +80,7 @@ func TestSeriesWithStaleMarkersGiveWayOnlyToNewOnes(t *testing.T) {
 						scrape(from, to, 1)
 						s.noteSize(sh.Shard)
 						s.watch(sh.Sweeps(), time.Since(began), maxSweepEvery, 0)
-						if u := s.due(sh.Shard, 0, 0, time.Since(began), maxSweepEvery, 0); u != nil {
+						if u := s.due(sh.Shard, 0, 0, time.Since(began), maxSweepEvery); u != nil {
 							sh.Entry(u.Append(nil))
 						}
 					}
@@ -154,5 +154,22 @@ func TestOnACrowdedNodeARolloutsOldSeriesRetireAtOnce(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestShardsRaiseTheirFloorsTogetherWhateverTheirPhases(t *testing.T) {
+	shards := []*storetest.Shard{storetest.New(t), storetest.New(t), storetest.New(t)}
+	sweepers := make([]sweeper, len(shards))
+	for now := time.Second; now < time.Hour; now += time.Second {
+		floor := 1_700_000_012_345 + now.Truncate(time.Minute).Milliseconds()
+		for i, sh := range shards {
+			sweepers[i].watch(sh.Sweeps(), now, maxSweepEvery, float64(i)/3)
+			if u := sweepers[i].due(sh.Shard, floorStep(floor, maxSweepEvery), 0, now, maxSweepEvery); u != nil {
+				sh.Entry(u.Append(nil))
+			}
+			require.Equal(t, shards[0].Floor(), sh.Floor())
+			require.LessOrEqual(t, sh.Floor(), floor)
+			require.Greater(t, sh.Floor(), floor-maxSweepEvery.Milliseconds())
+		}
 	}
 }

@@ -224,6 +224,17 @@ func (e *Engine) register(f promauto.Factory) {
 
 // Query answers a PromQL query.
 func (e *Engine) Query(ctx context.Context, asked Request) (*Result, error) {
+	for {
+		res, err := e.tryQuery(ctx, asked)
+		uneven, isUneven := errors.AsType[unevenFloors](err)
+		if !isUneven {
+			return res, err
+		}
+		asked.commonFloor = uneven.highest
+	}
+}
+
+func (e *Engine) tryQuery(ctx context.Context, asked Request) (*Result, error) {
 	q, req, err := e.prepareFor(ctx, asked)
 	if err == nil {
 		err = e.compile(ctx, q, req)

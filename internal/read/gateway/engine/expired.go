@@ -23,6 +23,7 @@ import (
 type floors struct {
 	cfg     *Config
 	origin  string        // of the restore that had begun when the request did
+	common  int64         // see Request.commonFloor
 	recheck *func() error // may be nil; a pointer, since requests are compared
 }
 
@@ -66,6 +67,14 @@ func (e *Engine) checkFloors(f floors) error {
 
 // floorOf returns the time before which the request sees nothing of a tenant.
 func (f floors) floorOf(id tenant.ID) int64 {
+	if f.common != 0 {
+		return max(f.common, f.ownOf(id))
+	}
+	return f.ownOf(id)
+}
+
+// ownOf returns the floor that a tenant's own retention sets.
+func (f floors) ownOf(id tenant.ID) int64 {
 	if f.cfg == nil {
 		return math.MinInt64
 	}
@@ -164,10 +173,30 @@ func mergedLeaves(q *query, g leaf.Grid, head, tail []LeafTrace) []LeafTrace {
 	return merged
 }
 
+// unevenFloors ends a try that has read past retention on shards with different floors, as for a moment after each step of the floor.
+// A ratio of their series would be skewed, so the next try hides on all what the highest hides.
+type unevenFloors struct{ highest int64 }
+
+func (unevenFloors) Error() string { return "the shards' retention floors differ" }
+
+// checkEven takes the floors of a try that has read past retention.
+func (r *run) checkEven(f gather.Floors) error {
+	highest, areUneven := f.Highest()
+	if !areUneven || highest == 0 || (r.req.commonFloor != 0 && highest <= r.req.commonFloor) {
+		return nil
+	}
+	ids := r.req.scope.IDs()
+	seesBelow := func(id tenant.ID) bool { return r.req.floors.floorOf(id) < highest }
+	if len(ids) > 0 && !slices.ContainsFunc(ids, seesBelow) {
+		return nil
+	}
+	return unevenFloors{highest}
+}
+
 // retentionWarning takes the floor that a query has reached past.
 func (r *run) retentionWarning(floor int64) string {
 	fate := "have been deleted"
-	if slices.ContainsFunc(r.req.scope.IDs(), func(id tenant.ID) bool { return r.req.floors.floorOf(id) >= floor }) {
+	if slices.ContainsFunc(r.req.scope.IDs(), func(id tenant.ID) bool { return r.req.floors.ownOf(id) >= floor }) {
 		fate = "are hidden by the tenant's quota"
 	}
 	return "the query reaches past retention: samples before " + time.UnixMilli(floor).UTC().Format(time.RFC3339) + " " + fate

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/suspect"
@@ -28,7 +29,8 @@ type rawStorage struct {
 
 	held     []heldSamples
 	applied  uint64
-	floor    int64 // the retention floor that a fetch reached past, or MinInt64
+	floor    int64         // the retention floor that a fetch reached past, or MinInt64
+	floors   gather.Floors // of the fetches
 	fetches  []LeafTrace
 	suspects suspect.List // among the fetched series
 }
@@ -94,6 +96,7 @@ func (s *rawStorage) followedBy(next *rawStorage) *rawStorage {
 		return cmp.Or(s, next)
 	}
 	s.floor = max(s.floor, next.floor)
+	s.floors = s.floors.With(next.floors)
 	s.suspects = s.suspects.With(next.suspects...)
 	for _, f := range next.fetches {
 		if i := slices.IndexFunc(s.fetches, func(t LeafTrace) bool { return t.Expr == f.Expr }); i < 0 {
@@ -185,6 +188,7 @@ func (s *rawStorage) fetch(ctx context.Context, ms []*labels.Matcher, start, end
 		return nil, err
 	}
 	s.applied = min(s.applied, raw.Applied)
+	s.floors = s.floors.With(raw.Floors)
 	if start < raw.Floor {
 		s.floor = max(s.floor, raw.Floor)
 	}

@@ -22,9 +22,11 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		out.Warnings, out.Infos = p.raised.List(p.notes, r.req.Query)
 	}
 	floor := int64(math.MinInt64)
+	var floors gather.Floors
 	var suspects suspect.List
 	for i := range p.answers {
 		a := &p.answers[i]
+		floors = floors.With(a.Floors)
 		out.unsketchable = append(out.unsketchable, a.Unsketchable)
 		t := LeafTrace{Expr: r.q.exprs[i], Path: PathExact, Shards: len(a.Positions), Series: a.Series, Samples: a.Samples, CachedSteps: cachedSteps}
 		if a.Summary != nil {
@@ -44,12 +46,14 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 	if p.raw != nil {
 		out.Trace.Leaves = append(out.Trace.Leaves, p.raw.fetches...)
 		floor = max(floor, p.raw.floor)
+		floors = floors.With(p.raw.floors)
 		suspects = suspects.With(p.raw.suspects...)
 	}
 	out.Trace.Path = out.Trace.path()
 	// Grafana shows only the last notice of each kind, so ours go last.
 	if floor != math.MinInt64 {
 		out.Warnings = append(out.Warnings, r.retentionWarning(floor))
+		out.uneven = r.checkEven(floors)
 	}
 	if r.unmarked || r.marksUnused {
 		out.Infos = append(out.Infos, resetsUnchecked)

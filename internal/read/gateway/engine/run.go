@@ -71,7 +71,8 @@ type outcome struct {
 	q            *query // as it was split in the end
 	sources      []cache.Source
 	unsketchable []bool
-	delegated    bool // It comes from the query's home, and has no sources.
+	uneven       error // an unevenFloors, or nil
+	delegated    bool  // It comes from the query's home, and has no sources.
 }
 
 // A pass is the query evaluated on the end of the wanted range, or on all of it.
@@ -119,9 +120,18 @@ func (r *run) key() cache.Key {
 
 func (r *run) answerOnce(ctx context.Context) (*outcome, error) {
 	timing.Of(ctx).Lap(timing.Queue)
+	answer := r.answerUncached
 	if r.cacheable() {
-		return r.answerCached(ctx)
+		answer = r.answerCached
 	}
+	out, err := answer(ctx)
+	if out != nil && out.uneven != nil {
+		return nil, out.uneven
+	}
+	return out, err
+}
+
+func (r *run) answerUncached(ctx context.Context) (*outcome, error) {
 	p, err := r.evaluate(ctx, 0, nil)
 	if err == nil && r.lenient {
 		err = r.findCollisions(ctx, p)

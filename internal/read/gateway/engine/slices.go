@@ -259,6 +259,7 @@ func (p *pass) followedBy(next *pass) *pass {
 		a.To = min(a.To, b.To)
 		a.Oldest = min(a.Oldest, b.Oldest)
 		a.Floor = max(a.Floor, b.Floor)
+		a.Floors = a.Floors.With(b.Floors)
 		a.Suspects = a.Suspects.With(b.Suspects...)
 		a.Result.Notes.Merge(b.Result.Notes)
 		a.Series = max(a.Series, b.Series)

@@ -42,6 +42,7 @@ func (e *Engine) prepareFor(ctx context.Context, req Request) (_ *query, _ Reque
 	q, req, err := e.prepare(req)
 	if err == nil && len(q.Parts)+len(q.Raw) > 0 {
 		req.floors, err = e.floorsFor(ctx, req.scope)
+		req.floors.common = req.commonFloor
 	}
 	req.reachesExpired = err == nil && e.reachesExpired(q, req)
 	return q, req, err
@@ -111,6 +112,7 @@ func (r *run) samples(ctx context.Context, req shardapi.SamplesRequest, charge f
 		all.Series = append(all.Series, raw.Series...)
 		all.Applied = min(all.Applied, raw.Applied)
 		all.Floor = max(all.Floor, raw.Floor)
+		all.Floors = all.Floors.With(raw.Floors)
 		all.Suspects = all.Suspects.With(raw.Suspects...)
 		all.Shards += raw.Shards
 	}

@@ -44,7 +44,8 @@ type Request struct {
 
 	scope          tenant.Scope // From the context. It is part of every key that has the text.
 	floors         floors
-	reachesExpired bool      // It could read samples that are past its tenant's own retention.
+	commonFloor    int64     // If it is not 0, an earlier try has met shards with different floors, and this was the highest.
+	reachesExpired bool      // It could read samples that are past its tenant's own retention, or before commonFloor.
 	onlySamples    bool      // The gateway evaluates all of it.
 	delegated      bool      // It comes from another gateway.
 	whole          leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.

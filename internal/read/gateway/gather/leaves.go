@@ -85,8 +85,9 @@ type Answer struct {
 
 	Positions []cluster.Position // one for each shard, taken before it was read
 	Mark      Mark
-	Oldest    int64        // no later than any sample written after Read.Since
-	Floor     int64        // the highest retention floor
+	Oldest    int64 // no later than any sample written after Read.Since
+	Floor     int64 // the highest retention floor
+	Floors    Floors
 	FloorSum  int64        // changes when any shard's floor does
 	Suspects  suspect.List // of the series in Read.Cover
 
@@ -490,6 +491,7 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 				state.claims = append(state.claims, claim{at.ID, it.call.peer, it.call.permits})
 			}
 			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
+			a.Floors = a.Floors.With(floorsOf(at.Floor))
 		}
 	}
 	if reply.Uptime.TooShortFor(time.Since(l.q.Reads[it.job.id].SinceAt)) {

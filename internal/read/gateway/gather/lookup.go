@@ -19,6 +19,7 @@ type Raw struct {
 	Series   []shardapi.Series // in no order
 	Applied  uint64            // the oldest plan version among the replies
 	Floor    int64             // the highest retention floor
+	Floors   Floors
 	Suspects suspect.List
 	// Doubts and Sources are as in shardapi.SamplesResponse.
 	Doubts, Sources []shardapi.Series
@@ -61,6 +62,7 @@ func (g *Gatherer) SamplesOn(ctx context.Context, m *cluster.Map, req shardapi.S
 				for _, a := range resp.Shards {
 					if a.Status == shardapi.OK {
 						raw.Floor = max(raw.Floor, a.Floor)
+						raw.Floors = raw.Floors.With(floorsOf(a.Floor))
 					}
 				}
 				return nil

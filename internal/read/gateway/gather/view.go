@@ -252,6 +252,7 @@ func (l *leaves) takeShare(i int, t *ticket) error {
 	a.To = all.To
 	a.Positions = all.Positions
 	a.Floor = all.Floor
+	a.Floors = all.Floors
 	a.FloorSum = all.FloorSum
 	a.Suspects = all.Suspects.Matching(l.q.Reads[i].Leaf.Matchers)
 	a.Mark = t.round.mark
