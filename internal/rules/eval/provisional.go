@@ -41,6 +41,7 @@ type Provisional struct {
 	// Afford is asked for the memory of each result. Its errors must be Transient.
 	Afford func(bytes int64) error
 
+	query string // of the alerting rule
 	rules []provided
 }
 
@@ -70,8 +71,12 @@ func (p *Provisional) Bytes() (total int64) {
 // which have all results, or a Transient error if there are none. index gives the sources their views.
 func (p *Provisional) Provide(ctx context.Context, e *Evaluator, task Task, index ruleset.Index, sources []Source, now int64) (schedule.Span, error) {
 	g := task.Rule.Group
-	p.follow(index, sources)
-	p.forget(task)
+	p.follow(index, task.Rule, sources)
+	windows := task.Rule.Windows()
+	for _, s := range sources {
+		windows = append(windows, s.Rule.Windows()...)
+	}
+	p.forget(task, windows)
 	var err error
 	for began := time.Now(); ; {
 		r := p.next(task.Span.Last()-g.Offset, now)
@@ -79,7 +84,7 @@ func (p *Provisional) Provide(ctx context.Context, e *Evaluator, task Task, inde
 			return task.Span, nil
 		}
 		if err == nil && time.Since(began) < provideFor {
-			err = p.step(ctx, e, r)
+			err = p.step(ctx, e, r, windows)
 			continue
 		}
 		span := g.Grid.Span(task.Span.At(-1), r.nextSample()-1+g.Offset, task.Span.N)
@@ -90,27 +95,26 @@ func (p *Provisional) Provide(ctx context.Context, e *Evaluator, task Task, inde
 	}
 }
 
-// follow keeps the results of the sources that have not stored as many by now.
-func (p *Provisional) follow(index ruleset.Index, sources []Source) {
-	known := p.rules
-	p.rules = nil
-	for _, s := range sources {
-		i := slices.IndexFunc(known, func(r provided) bool { return r.Rule == s.Rule && r.Done > s.Done })
-		if i >= 0 {
-			p.rules = append(p.rules, known[i])
-		} else {
-			p.rules = append(p.rules, provided{Source: s, form: index.WithView(s.Rule.InHindsight()), storedUntil: s.Done - s.Rule.Group.Offset})
+// follow keeps the results of the sources that have not stored as many by now. After an edit it keeps none, since the rules may
+// select other series.
+func (p *Provisional) follow(index ruleset.Index, reader *ruleset.Rule, sources []Source) {
+	isEdited := p.query != reader.Query || !slices.EqualFunc(p.rules, sources, func(r provided, s Source) bool { return r.Rule == s.Rule })
+	if isEdited {
+		p.query = reader.Query
+		p.rules = make([]provided, len(sources))
+	}
+	for i, s := range sources {
+		if isEdited || p.rules[i].Done <= s.Done {
+			p.rules[i] = provided{Source: s, form: index.WithView(s.Rule.InHindsight()), storedUntil: s.Done - s.Rule.Group.Offset}
 		}
 	}
 }
 
 // forget drops the results that no window can reach any more. The reader may look back over its `for`.
-func (p *Provisional) forget(task Task) {
+func (p *Provisional) forget(task Task, windows []ruleset.Window) {
 	oldest := task.Span.First - task.Rule.Group.Offset - task.Rule.For
-	windows := task.Rule.Windows()
 	for _, r := range p.rules {
 		oldest = min(oldest, r.nextSample())
-		windows = append(windows, r.Rule.Windows()...)
 	}
 	keptAfter := oldest
 	for _, w := range windows {
@@ -150,7 +154,11 @@ func (p *Provisional) next(until, now int64) (first *provided) {
 	return first
 }
 
-func (p *Provisional) step(ctx context.Context, e *Evaluator, r *provided) error {
+// step evaluates a rule's next time. It keeps only the series that some window selects, since many alerts differ only in a filter.
+func (p *Provisional) step(ctx context.Context, e *Evaluator, r *provided, windows []ruleset.Window) error {
+	isUnread := func(series labels.Labels) bool {
+		return !slices.ContainsFunc(windows, func(w ruleset.Window) bool { return labels.Selector(w.Matchers).Matches(series) })
+	}
 	span := r.Rule.Group.Grid.Span(r.Done, math.MaxInt64/2, 1)
 	res, err := p.Evaluator(e).Record(ctx, Task{Rule: r.form, Span: span}, r.Last)
 	if err != nil {
@@ -160,6 +168,9 @@ func (p *Provisional) step(ctx context.Context, e *Evaluator, r *provided) error
 	maps.Copy(series, r.series)
 	var bytes int64
 	for _, result := range slices.Concat(res.Output.Samples, res.Output.Stale) {
+		if isUnread(result.Metric) {
+			continue
+		}
 		hash := result.Metric.Hash()
 		s, isKnown := series[hash]
 		if !isKnown {
@@ -177,7 +188,12 @@ func (p *Provisional) step(ctx context.Context, e *Evaluator, r *provided) error
 	r.series = series
 	r.bytes += bytes
 	r.Done = span.First
-	r.Last = res.After
+	r.Last = Recording{Series: SeriesSet{}, At: res.After.At}
+	for hash, series := range res.After.Series {
+		if series.IsEmpty() || !isUnread(series) {
+			r.Last.Series[hash] = series
+		}
+	}
 	return nil
 }
 
@@ -241,7 +257,7 @@ func (v *provisionalView) Added(matchers []*labels.Matcher) (added []labels.Labe
 	for _, rules := range v.byMetric {
 		for _, r := range rules {
 			for _, s := range r.series {
-				if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(s.Metric.Get(m.Name)) }) {
+				if labels.Selector(matchers).Matches(s.Metric) {
 					added = append(added, s.Metric)
 				}
 			}

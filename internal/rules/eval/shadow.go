@@ -217,15 +217,19 @@ func (p *gapProbe) findSeries(ctx context.Context, queries func(ruleset.Selector
 }
 
 // lackingAt returns a query for the series that have no recent sample, so many milliseconds after an outage began.
+// Where each series' interval can be told, a sample is recent only until the next is overdue. So the last minute of a backlog counts.
 func (p *gapProbe) lackingAt(s ruleset.Selector, elapsed int64) string {
+	isOfOneMetric := slices.ContainsFunc(s.Matchers, func(m *labels.Matcher) bool { return m.Name == "__name__" && m.Type == labels.MatchEqual })
 	recent := min((elapsed+1)/2, maxScrapeInterval)
+	if isOfOneMetric {
+		recent = min(recent, UsualLag)
+	}
 	if s.Range > 0 {
 		recent = min(recent, (s.Range+1)/2)
 	}
 	liveBefore := ruleset.ByName(fmt.Sprintf("%s offset %dms", s, elapsed))
 	text := p.unlessEnded(liveBefore+" unless "+ruleset.ByName(sampledWithin(s, recent)), p.rule.Group, s, elapsed)
-	namesOneMetric := func(m *labels.Matcher) bool { return m.Name == "__name__" && m.Type == labels.MatchEqual }
-	if slices.ContainsFunc(s.Matchers, namesOneMetric) {
+	if isOfOneMetric {
 		text += " unless ignoring (__metric__) " + notDueYet(s, elapsed)
 	}
 	return text

@@ -73,7 +73,8 @@ func (r *round) provideAhead(ctx context.Context, t *task, span schedule.Span) (
 	if t.memory.ahead == nil {
 		t.memory.ahead = &eval.Provisional{Afford: r.affordKept}
 	}
-	return r.provide(ctx, t.memory.ahead, eval.Task{Rule: t.Rule, Span: span}, t.sources)
+	t.first.Rule = t.first.Rule.InHindsight() // No Reader input keeps a provisional result back.
+	return r.provide(ctx, t.memory.ahead, eval.Task{Rule: t.first.Rule, Span: span}, t.sources)
 }
 
 // provideUnrepaired is provideAhead for a step of a Replay. Before level.Grown no repair follows late samples, so the right

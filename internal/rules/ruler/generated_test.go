@@ -24,7 +24,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/suite"
 )
 
 const (
@@ -45,7 +47,7 @@ type generator struct {
 // generatedMetric is about 0 or 1 for each pod, for stretches of seconds to minutes.
 type generatedMetric struct {
 	name           string
-	interval       time.Duration // the longest of its writers
+	interval       time.Duration // the longest of its writers, with the lag that a sender may have
 	writtenOffset  time.Duration // likewise
 	isOfTimestamps bool          // its value is the last time at which a pod was loaded
 }
@@ -54,7 +56,7 @@ func oneOf[T any](r *rand.Rand, all ...T) T { return all[r.IntN(len(all))] }
 
 func generateRules(r *rand.Rand) []ruleset.GroupSpec {
 	const second, minute = time.Second, time.Minute
-	x := &generator{Rand: r, metrics: []generatedMetric{{name: "load", interval: scrapeEvery}}}
+	x := &generator{Rand: r, metrics: []generatedMetric{{name: "load", interval: scrapeEvery + eval.UsualLag*time.Millisecond}}}
 	const recording, alerting = 4, 2
 	for i := range recording + alerting {
 		g := ruleset.GroupSpec{Name: fmt.Sprint("g", i, "-", r.Uint32())} // The name decides its times.
@@ -134,7 +136,7 @@ func generatedScrapes(r *rand.Rand) (scrapes [][]promql.Series) {
 	const pods = 4
 	var flipAt [pods + 1]time.Time
 	var loads [pods + 1]float64
-	for d := -7 * time.Minute; d < generatedFor+10*time.Minute; d += scrapeEvery {
+	for d := -7 * time.Minute; d < generatedFor+15*time.Minute; d += scrapeEvery {
 		at := time.Now().Add(d)
 		var scrape []promql.Series
 		for pod := range loads {
@@ -156,23 +158,63 @@ func generatedScrapes(r *rand.Rand) (scrapes [][]promql.Series) {
 	return scrapes
 }
 
-// sendScrapes writes through the gateway a, and tries again every 3 s.
-func (w *world) sendScrapes(scrapes [][]promql.Series) {
+// sendScrapes writes some pods' samples in order through the gateway a, and tries again every 3 s. It pauses after each scrape of a backlog.
+func (w *world) sendScrapes(scrapes [][]promql.Series, fromPod, toPod int, pause time.Duration) {
 	isTaken := func() (ok bool) {
 		w.locked(func() {
 			g := w.gateways["a"]
 			g.holding = true
-			ok = g.alive.Err() == nil && g.resume == nil && !g.cut && !w.nodesDown
+			isUp := g.alive.Err() == nil && g.resume == nil && !g.cut
+			ok = isUp && !w.nodesDown && !w.otherShardDown
 		})
 		return ok
 	}
+	began := time.Now()
 	for _, scrape := range scrapes {
-		time.Sleep(time.Until(time.UnixMilli(scrape[0].Floats[0].T)))
+		at := time.UnixMilli(scrape[0].Floats[0].T)
+		time.Sleep(time.Until(at))
 		for !isTaken() {
 			time.Sleep(3 * time.Second)
 		}
-		_, _ = w.store(scrape...) // No time is sent twice.
+		_, _ = w.store(scrape[fromPod:toPod]...) // No time is sent twice.
+		if at.After(began) {
+			time.Sleep(pause)
+		}
 	}
+}
+
+// A disturbance inflicts one fault, and returns once it is cured.
+type disturbance func(w *world, r *rand.Rand, ids []string)
+
+// briefFault is any fault, for less than the minute for which a silent gateway's senders are waited for.
+func briefFault(w *world, r *rand.Rand, ids []string) {
+	id, began := oneOf(r, ids...), time.Now()
+	cure := w.strike(r, id)
+	sleepBetween(r, 2*time.Second, 45*time.Second)
+	w.logFault(id, began)
+	cure()
+}
+
+// longOutage is shorter than the 5 minutes for which alerts wait during one.
+func longOutage(w *world, r *rand.Rand, _ []string) {
+	began := time.Now()
+	w.inflict(oneOf(r, faults{nodesDown: true}, faults{otherShardDown: true}), 0)
+	sleepBetween(r, 20*time.Second, 270*time.Second)
+	w.logFault("a", began)
+	w.heal(time.Since(began))
+}
+
+func (w *world) logFault(id string, began time.Time) {
+	w.locked(func() {
+		g := w.gateways[id]
+		w.t.Logf("%s to %s: %s is killed %t, paused %t, cut off %t; down are the nodes %t, registers %t, disks %t, another shard %t",
+			began.UTC().Format(time.TimeOnly), time.Now().UTC().Format(time.TimeOnly),
+			id, g.alive.Err() != nil, g.resume != nil, g.cut, w.nodesDown, w.registersDown, w.disksFull, w.otherShardDown)
+	})
+}
+
+func sleepBetween(r *rand.Rand, least, most time.Duration) {
+	time.Sleep(least + time.Duration(r.Int64N(int64(most-least))))
 }
 
 // page is one firing. ended is math.MaxInt64 while it lasts.
@@ -283,36 +325,29 @@ type generatedRun struct {
 }
 
 // runGenerated edits the groups that only record from time to time, between the default offset and none.
-func runGenerated(t *testing.T, r *rand.Rand, hasFaults bool) generatedRun {
+// One pod has a sender of its own, which brings a backlog at only 2.5 times its usual rate.
+func runGenerated(t *testing.T, r *rand.Rand, disturb disturbance) generatedRun {
 	ids := []string{"a", "b", "c"}[:1+r.IntN(3)]
 	w := newWorld(t, ids...)
 	specs, scrapes := generateRules(r), generatedScrapes(r)
 	var sending sync.WaitGroup
-	sending.Go(func() { w.sendScrapes(scrapes) })
+	sending.Go(func() { w.sendScrapes(scrapes, 0, 1, scrapeEvery*2/5) })
+	sending.Go(func() { w.sendScrapes(scrapes, 1, len(scrapes[0]), 0) })
 	time.Sleep(time.Second)
 	editor := w.editor()
 	editor.loadGroups(specs)
 	run := generatedRun{groups: editor.ruler.freshCatalog().tenants[""].groups, until: time.Now().Add(generatedFor).UnixMilli()}
-	wait := func(least, most time.Duration) { time.Sleep(least + time.Duration(r.Int64N(int64(most-least)))) }
-	for wait(time.Minute, 2*time.Minute); time.Now().UnixMilli() < run.until-2*60_000; wait(time.Minute, 4*time.Minute) {
+	sleepBetween(r, time.Minute, 2*time.Minute)
+	for time.Now().UnixMilli() < run.until-2*60_000 {
 		specs = slices.Clone(specs)
 		g := &specs[r.IntN(len(specs))]
 		if writtenOffsetOf(*g) == 0 && len(g.Rules) == 1 {
 			g.QueryOffset = oneOf(r, nil, new(model.Duration))
 			editor.loadGroups(specs)
 		}
-		wait(0, 20*time.Second)
-		if hasFaults {
-			id, began := oneOf(r, ids...), time.Now()
-			cure := w.strike(r, id)
-			wait(2*time.Second, 45*time.Second)
-			w.locked(func() {
-				g := w.gateways[id]
-				t.Logf("%s to %s: %s is killed %t, paused %t, cut off %t; down are the nodes %t, registers %t, disks %t", began.UTC().Format(time.TimeOnly),
-					time.Now().UTC().Format(time.TimeOnly), id, g.alive.Err() != nil, g.resume != nil, g.cut, w.nodesDown, w.registersDown, w.disksFull)
-			})
-			cure()
-		}
+		sleepBetween(r, 0, 20*time.Second)
+		disturb(w, r, ids)
+		sleepBetween(r, time.Minute, 4*time.Minute)
 	}
 	sending.Wait()
 
@@ -400,11 +435,18 @@ func (run generatedRun) text() string {
 func TestGeneratedRulesPageAtPrometheusOwnTimes(t *testing.T) {
 	t.Parallel()
 	forSeeds(t, []uint64{1, 2, 3, 4, 5, 6}, func(t *testing.T, r *rand.Rand) {
-		run := runGenerated(t, r, false)
+		run := runGenerated(t, r, func(*world, *rand.Rand, []string) {})
 		run.requireNoWrongPage(t)
-		require.ElementsMatch(t, slices.Collect(maps.Keys(run.want)), slices.Collect(maps.Keys(run.sent)))
-		for key, want := range run.want {
-			require.Equal(t, run.judged(want), run.judged(run.sent[key]), "%s\n%s", key, run.text())
+		for _, key := range slices.Concat(slices.Collect(maps.Keys(run.want)), slices.Collect(maps.Keys(run.sent))) {
+			want, sent := run.judged(run.want[key]), run.judged(run.sent[key])
+			require.Len(t, sent, len(want), "%s\n%s", key, run.text())
+			for i := range len(want) - 1 {
+				// A resolution that has waited for the default offset may be found together with the next firing, and is not sent then.
+				if sent[i].ended == run.until && want[i+1].began-want[i].ended <= ruleset.DefaultOffset {
+					sent[i].ended = want[i].ended
+				}
+			}
+			require.Equal(t, want, sent, "%s\n%s", key, run.text())
 		}
 		const forEachGroup = 1500 * time.Millisecond // until its readers hear of its result
 		require.Less(t, run.latest, ruleset.DefaultOffset*time.Millisecond+4*forEachGroup)
@@ -413,5 +455,11 @@ func TestGeneratedRulesPageAtPrometheusOwnTimes(t *testing.T) {
 
 func TestGeneratedRulesPageThroughFaultsAsAnUndisturbedPrometheusWould(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, []uint64{1, 2, 3, 4, 5, 6}, func(t *testing.T, r *rand.Rand) { runGenerated(t, r, true).requireNoWrongPage(t) })
+	forSeeds(t, []uint64{1, 2, 3, 4, 5, 6}, func(t *testing.T, r *rand.Rand) { runGenerated(t, r, briefFault).requireNoWrongPage(t) })
+}
+
+func TestGeneratedRulesPageThroughLongOutagesAsAnUndisturbedPrometheusWould(t *testing.T) {
+	t.Parallel()
+	suite.Large(t)
+	forSeeds(t, []uint64{1, 2, 3, 4}, func(t *testing.T, r *rand.Rand) { runGenerated(t, r, longOutage).requireNoWrongPage(t) })
 }

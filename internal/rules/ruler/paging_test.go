@@ -1,15 +1,21 @@
 package ruler
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant/drop"
 )
@@ -158,6 +164,59 @@ func TestARecordingRuleFirstSeesWhatAWrittenOffsetShowsItInPrometheus(t *testing
 		require.Empty(t, g.notices("Young"))
 		require.Equal(t, 1, g.firings("Old"))
 		require.False(t, g.hasResolved("Old"))
+	})
+}
+
+// catchUpWithNoView has an alert make up for a minute, over a metric that a written offset hides and that is too large for a view.
+func (g *gateway) catchUpWithNoView(expr string) {
+	g.ruler.cfg.Query = func(ctx context.Context, q eval.Query) (parser.Value, error) {
+		if q.Visible != nil {
+			return nil, fault.Limit("too many samples")
+		}
+		return g.query(ctx, q)
+	}
+	g.sendClock("clock", "sender", -time.Minute, time.Hour)
+	g.load(`groups:
+- {name: source, interval: 5s, query_offset: 40s, rules: [{record: clock, expr: vector(time()), labels: {pod: rule}}]}
+- {name: reader, interval: 7s, rules: [{alert: Wrong, expr: '` + expr + `'}]}`)
+	time.Sleep(time.Minute)
+	g.inflict(faults{refused: "- "}, time.Minute)
+	g.heal(time.Minute)
+	require.WithinDuration(g.t, time.Now(), time.UnixMilli(g.state("Wrong").Done), 8*time.Second)
+	require.Empty(g.t, g.state("Wrong").Error)
+}
+
+func TestAWrittenOffsetHidesItsSamplesThoughTheyAreTooManyForAView(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.catchUpWithNoView(`time() - clock{pod="rule"} < 39 or time() - max_over_time(clock{pod="rule"}[2m]) > 46`)
+		require.Empty(t, g.notices("Wrong"))
+	})
+}
+
+func TestKnownASendersSeriesIsCutShortWithARecordedMetricThatIsTooLargeForAView(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.catchUpWithNoView(`time() - max(clock) > 20`)
+		var falsePage error
+		if g.firings("Wrong") > 0 {
+			falsePage = errors.New("it has fired, though the sender's samples were never 20 s old")
+		}
+		knownbug.Open(t, "large-view-is-approximated", falsePage)
+	})
+}
+
+func TestAlertsKeepOnlyTheProvisionalSeriesThatTheyRead(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		for i := range 200 {
+			g.sendLoad(fmt.Sprint(i), 1, -time.Minute, 70*time.Second)
+			g.sendLoad(fmt.Sprint(i), 2, 70*time.Second, 3*time.Minute)
+		}
+		g.load(groupOf("g", `{alert: Before, expr: 'time() - timestamp(copy{pod="7"}) < 1'}, {record: copy, expr: load}, {alert: High, expr: 'copy{pod="7"} > 1'}`))
+		time.Sleep(time.Minute)
+		kept := g.ruler.lastResults.Add(0)
+		g.inflict(faults{registersDown: true}, time.Minute)
+		require.Equal(t, 1, g.firings("High"))
+		require.Empty(t, g.notices("Before"), "it sees the previous result of a later rule")
+		require.Less(t, g.ruler.lastResults.Add(0)-kept, int64(2000))
 	})
 }
 

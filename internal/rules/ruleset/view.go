@@ -5,10 +5,14 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
@@ -143,6 +147,26 @@ func (r *Rule) ViewAt(at int64) (v *View) {
 
 // Metrics returns those that the view changes, in order.
 func (v *View) Metrics() []string { return slices.Sorted(maps.Keys(v.byMetric)) }
+
+// Approximated returns a query for some time that needs no View, since its selectors of the hidden metrics end where the samples do.
+// That also cuts short a sender's series of such a metric, and a rate is extrapolated over less.
+func (v *View) Approximated(query string, at int64) string {
+	expr, err := parseExpr(query)
+	if err != nil {
+		return query
+	}
+	eachRead(expr, func(s *parser.VectorSelector, path []parser.Node) {
+		name := nameMatcher(s.LabelMatchers)
+		if name == nil || name.Type != labels.MatchEqual || len(v.byMetric[name.Value]) == 0 || s.Timestamp != nil {
+			return
+		}
+		newest := slices.MaxFunc(v.byMetric[name.Value], func(a, b hidden) int { return cmp.Compare(a.after, b.after) })
+		if by := time.Duration(at-newest.after)*time.Millisecond - s.OriginalOffset; by > 0 {
+			endEarly(s, path, by)
+		}
+	})
+	return pattern.Print(expr)
+}
 
 // Reach is 0, since no sample moves.
 func (*View) Reach() int64 { return 0 }
