@@ -58,6 +58,7 @@ type backlog struct {
 const backlogEntry = 2000 // series
 
 func newBacklog(r *rig, series int) *backlog {
+	r.timeout = 5 * time.Minute // Under the race detector, one checkpoint of these series takes many seconds.
 	b := &backlog{r: r, newest: time.Now().UnixMilli(), sent: map[int64]int{}}
 	for from := 0; from < series; from += backlogEntry {
 		var entry batch.Builder

@@ -1,3 +1,7 @@
+// The race detector would make this take twenty times as long, and growth_test.go has the same paths.
+
+//go:build !race
+
 package host
 
 import (

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +87,7 @@ type rig struct {
 	pool    *rpc.Pool
 	tune    func(*Config)
 	nodes   []*node
+	timeout time.Duration // of eventually; 0 for a minute
 
 	mu    sync.Mutex
 	acked map[cluster.ShardID][]int64 // times of the acknowledged samples
@@ -199,7 +201,7 @@ func (r *rig) held(i int, id cluster.ShardID) *store.Shard {
 // eventually waits for a condition, for far longer than it should take.
 func (r *rig) eventually(what string, ok func() bool) {
 	r.tb.Helper()
-	for deadline := time.Now().Add(60 * time.Second); !ok(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(cmp.Or(r.timeout, time.Minute)); !ok(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			r.tb.Fatalf("still waiting until %s; shard 0 is %+v", what, r.control.Map().Shards[0])
 		}
