@@ -136,6 +136,25 @@ func TestARareVerbatimInstantMissesThreeTimesOnManyGateways(t *testing.T) {
 	}
 }
 
+// The window that an instant needs changes as it ages, and an offset reads the same leaf at another time between any two of its misses.
+func TestAVerbatimInstantBesideAnOffsetMissesThreeTimesAtAnyAge(t *testing.T) {
+	for _, age := range []int64{0, 30, 3480, 3600, 3660, 3720, 4200} {
+		for _, gap := range []int{25, 65, 110} {
+			t.Run(fmt.Sprint(age, "/", gap), func(t *testing.T) {
+				run(t, 3, func(w *world) {
+					at := leaf.Instant(time.Now().UnixMilli() - age*1000)
+					w.pass(10*time.Minute, func(second int) {
+						if second%gap == 0 {
+							plain, shifted := w.askFor(`m`, at), w.askFor(`m offset 2h`, at)
+							require.True(w, (plain && shifted) || second <= 2*gap, "after %d s: %v, %v", second, plain, shifted)
+						}
+					})
+				})
+			})
+		}
+	}
+}
+
 func missesThreeTimes(t *testing.T, length time.Duration, gap int, ask func(*world) bool) {
 	run(t, 1, func(w *world) {
 		began := time.Now()

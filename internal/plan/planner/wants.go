@@ -64,7 +64,8 @@ type want struct {
 type wants struct {
 	unripe, ripe *bounded.LRU[*want]
 	sightings    sightings
-	trails       *simplelru.LRU[uint64, *trail]    // by the hash of a leaf, step and odd fraction
+	trails       *simplelru.LRU[uint64, *trail] // by the hash of a leaf, step and odd fraction
+	instants     *simplelru.LRU[instant, recent]
 	fractions    *simplelru.LRU[uint64, fractions] // by the hash of a leaf and step
 	heard        *simplelru.LRU[string, struct{}]  // the digests that have been counted
 	ripened      bool                              // since the last round
@@ -74,7 +75,7 @@ func newWants(bytes int64) *wants {
 	return &wants{
 		unripe: bounded.New[*want](maxUnripe, bytes/2), ripe: bounded.New[*want](maxRipe, bytes/2),
 		sightings: sightings{}, trails: newLRU[uint64, *trail](maxTrails), heard: newLRU[string, struct{}](maxHeard),
-		fractions: newLRU[uint64, fractions](maxUnripe),
+		fractions: newLRU[uint64, fractions](maxUnripe), instants: newLRU[instant, recent](maxTrails),
 	}
 }
 
@@ -148,6 +149,9 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 		if t := ws.follow(n, fraction, at); t.recent[repeats-1].After(w.recent[repeats-1]) {
 			all, w.recent = *t, t.recent
 		}
+		if same := ws.countInstant(n, at); same.repeated() && !all.recent.repeated() {
+			all, w.recent = trail{same, n.First, n.Last}, same
+		}
 	}
 	shape := demand.GlimpseOf(n.Key)
 	seen := ws.sightings.with(shape, n.Requests, at)
@@ -172,6 +176,33 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 		ws.ripened = true
 		ws.ripe.Add(w.Key, w, l.Bytes())
 	}
+}
+
+// An instant is one time of one leaf, by its hash.
+type instant struct {
+	leaf uint64
+	at   int64
+}
+
+// countInstant returns the requests for the same leaf and time as n, whichever windows they needed. A trail loses them if the
+// leaf is also read at other times, as under an offset.
+func (ws *wants) countInstant(n *demand.Need, at time.Time) recent {
+	if n.Window.Step != 0 {
+		return recent{}
+	}
+	count := func(end, requests int64) recent {
+		key := instant{xxhash.Sum64String(n.Key[:n.Leaf]), end}
+		same, _ := ws.instants.Get(key)
+		same.add(requests, at)
+		ws.instants.Add(key, same)
+		return same
+	}
+	if n.First == n.Last {
+		return count(n.First, n.Requests)
+	}
+	count(n.First, 1)
+	count(n.Last, 1)
+	return recent{}
 }
 
 func (ws *wants) follow(n *demand.Need, fraction int16, at time.Time) *trail {
