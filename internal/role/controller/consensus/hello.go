@@ -74,6 +74,8 @@ func (g *Group) serveHello() {
 		}
 		if s, seated := seat(g.Servers(), h.Member.ID); seated && string(s.Address) == h.Member.Address {
 			g.net.addresses.Delete(s.ID) // it may have answered from another before
+		} else if seated && h.Member.ID != g.cfg.Self.ID {
+			g.net.callers.Store(s.ID, h.Member.Address)
 		}
 		var (
 			dismissed string
@@ -160,11 +162,29 @@ func (g *Group) run(ctx context.Context) {
 		g.rememberCluster()
 		// One that cannot record a new term may not know who leads, and one that has lost its seat hears from no leader.
 		if addr := g.LeaderAddress(); addr == "" || g.guard.trouble() != nil || !g.seated() {
-			g.reviewGate(a, g.greet(ctx, g.addresses(), g.hello()))
+			g.reviewGate(a, g.greetAll(ctx))
 		} else if g.State() != raft.Leader {
 			g.reviewGate(a, g.greet(ctx, []string{addr}, g.hello()))
 		}
 	}
+}
+
+// greetAll says hello to the whole group. It follows a member that is silent at its address and has called from another, since
+// only a leader can move a seat, and there may be none without that member.
+func (g *Group) greetAll(ctx context.Context) map[string]Hello {
+	replies := g.greet(ctx, g.addresses(), g.hello())
+	for _, s := range g.Servers() {
+		caller, called := g.net.callers.LoadAndDelete(s.ID)
+		if !called || replies[g.net.resolve(s.ID, s.Address)].Member.ID == cluster.ID(s.ID) {
+			continue
+		}
+		addr := caller.(string)
+		if h := g.greet(ctx, []string{addr}, g.hello())[addr]; h.Member.ID == cluster.ID(s.ID) {
+			g.net.addresses.Store(s.ID, addr)
+			replies[addr] = h
+		}
+	}
+	return replies
 }
 
 // reviewGate lowers a gate that no member in reach has been able to pass for some time.

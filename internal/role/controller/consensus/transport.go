@@ -44,6 +44,7 @@ type transport struct {
 	heartbeat atomic.Pointer[func(raft.RPC)]
 	sending   atomic.Int64 // the bytes of the requests that have no reply yet
 	addresses sync.Map     // raft.ServerID to the address at which it last answered, in case all have moved at once
+	callers   sync.Map     // raft.ServerID to the address, other than its seat's, from which it has lately said hello
 }
 
 func newTransport(ctx context.Context, g *Group) *transport {
