@@ -105,7 +105,7 @@ func TestATenantsPageShowsOnlyWhatIsItsOwn(t *testing.T) {
 	b.openAs(c, "shop", "")
 	b.awaitAllPanels()
 	b.await("#series", "shop_orders")
-	b.await("#figures", "live series\n2")
+	b.await("#figures", "active series\n2")
 	b.click(editor)
 	b.keys("ord")
 	b.complete("shop_orders")

@@ -102,7 +102,8 @@ export const getSyntax = async (query, signal) =>
 export const getQueries = async (sort, signal) => /** @type {Queries} */ (await call(`queries?all_tenants=true&sort=${sort}`, { signal }));
 
 /** @param {AbortSignal} signal */
-export const getTenants = async (signal) => /** @type {{tenants: Tenant[]}} */ (await call("tenants?all_tenants=true", { signal })).tenants;
+export const getTenants = async (signal) =>
+  /** @type {{tenants: Tenant[], default_quota?: Tenant["quota"]}} */ (await call("tenants?all_tenants=true", { signal }));
 
 /** @param {string} search @param {AbortSignal} signal */
 export const getRules = async (search, signal) => /** @type {{data: Rules}} */ (await call(`status/rules?all_tenants=true&${new URLSearchParams({ search })}`, { signal })).data;

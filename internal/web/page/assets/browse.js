@@ -117,7 +117,10 @@ export function startBrowsing(scope, run) {
   });
   let { tenant } = scope();
   onLink(["tenant", "range", "end"], () => {
-    if (tenant !== scope().tenant) ["metrics", "labels"].forEach((id) => fill(id)); // The last tenant's names must not stay meanwhile.
+    if (tenant !== scope().tenant) { // The last tenant's names and values must not stay.
+      chosen = { metric: "", values: new Map() };
+      ["metrics", "labels"].forEach((id) => fill(id));
+    }
     tenant = scope().tenant;
     refresh();
   });

@@ -13,12 +13,12 @@ export function onLink(keys, listener) {
   watchers.push({ keys, listener, seen: JSON.stringify(keys.map(read)) });
 }
 
-/** @param {() => void} [except] */
-function notify(except) {
+/** @param {() => void} [except] @param {boolean} [shown] */
+function notify(except, shown) {
   for (const w of watchers) {
     const before = w.seen;
     w.seen = JSON.stringify(w.keys.map(read));
-    if (w.seen !== before && w.listener !== except) w.listener();
+    if (w.seen !== before && w.listener !== except && !shown) w.listener();
   }
 }
 
@@ -31,13 +31,14 @@ function linkWith(changes) {
 
 /**
  * @param {Record<string, string>} changes as for linkWith
- * @param {{replace?: boolean, except?: () => void}} [how] whether to add no step to the history, and a listener that knows already
+ * @param {{replace?: boolean, except?: () => void, shown?: boolean}} [how] whether to add no step to the history, a listener that knows
+ *   already, and whether the page shows the change already
  */
-export function go(changes, { replace, except } = {}) {
+export function go(changes, { replace, except, shown } = {}) {
   const link = linkWith(changes);
   if (link === linkWith({})) return;
   history[replace ? "replaceState" : "pushState"](null, "", link);
-  notify(except);
+  notify(except, shown);
 }
 
 addEventListener("popstate", () => notify());

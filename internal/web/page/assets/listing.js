@@ -1,13 +1,23 @@
 // A table of series that the reader filters and sorts.
 import { button, el, focusOn, sortHeading, table } from "./dom.js";
+import { go, read } from "./link.js";
 
 // Few rows come first, since the graph is not drawn until they are laid out.
 const firstRows = 20, moreRows = 500;
 
-/** @typedef {{filter: string, sort: string, rising: boolean, picked: Set<string>}} View the reader's choices, which outlast a zoom */
+/** @typedef {{filter: string, sort: string, rising: boolean, picked: Set<string>}} View the reader's choices, which the link holds */
 
-/** @returns {View} */
-export const newView = () => ({ filter: "", sort: "", rising: false, picked: new Set() });
+export const viewKeys = ["filter", "by", "rising", "picked"];
+
+/** A series' name has no line break. @returns {View} */
+export const linkedView = () => ({
+  filter: read("filter"), sort: read("by"), rising: read("rising") === "true", picked: new Set(read("picked").split("\n").filter(Boolean)),
+});
+
+/** @param {View} view */
+export function linkView({ filter, sort, rising, picked }) {
+  go({ filter, by: sort, rising: rising ? "true" : "", picked: [...picked].join("\n") }, { replace: true, shown: true });
+}
 
 /**
  * @template {{name: string}} Row
@@ -35,6 +45,7 @@ export function listing(rows, columns, view, note, filtered) {
   const heading = (title) => sortHeading(title, title, view.sort === title, view.rising, () => {
     view.rising = view.sort === title && !view.rising;
     view.sort = title;
+    linkView(view);
     refresh();
   });
 
@@ -58,6 +69,7 @@ export function listing(rows, columns, view, note, filtered) {
   filter.hidden = rows.length < 2 && !view.filter;
   filter.addEventListener("input", () => {
     view.filter = filter.value;
+    linkView(view);
     refresh();
     filtered?.();
   });

@@ -22,7 +22,8 @@ let plan;
 /** @type {Tenant[] | undefined} */
 let tenants;
 
-function liveSeries() {
+/** The fleet counts ended series until they retire, and a tenant's quota does not. */
+function seriesCount() {
   const counted = cluster?.leader && !cluster.counting ? cluster.shards : undefined;
   const parts = cluster === null ? tenants : counted;
   return parts ? compact(parts.reduce((sum, part) => sum + part.series, 0)) : "?";
@@ -35,7 +36,7 @@ function showOverview() {
   if (cluster) showHealth(cluster, plan);
   const figures = {
     "plan version": plan ? String(plan.version) : "?",
-    "live series": liveSeries(),
+    [cluster === null ? "active series" : "live series"]: seriesCount(),
     "summaries": plan ? compact(plan.total_summaries) : "?",
     "summary memory": plan?.measured || plan?.surveyed ? `${bytes(plan.budget.used_bytes)} of ${bytes(plan.budget.bytes)}` : "?",
   };
@@ -62,8 +63,8 @@ const rulesPart = { name: "the rules", panels: ["alerts", "rules"], everyMs: 500
 startRules(poll(rulesPart, (signal) => getRules(ruleSearch(), signal), showRules));
 startGrowth(poll({ name: "the series", panels: ["series"], everyMs: 60_000, patienceMs: 15_000 }, (signal) => getGrowth(countedTenant(), signal), showGrowth));
 poll({ name: "the tenants", panels: ["tenants", "refusals", "drops"], everyMs: 30_000, patienceMs: 15_000 }, getTenants, (data) => {
-  tenants = data;
-  showTenants(data);
+  tenants = data.tenants;
+  showTenants(tenants, data.default_quota ?? {});
   showOverview();
 });
 startZoneChoice();

@@ -19,12 +19,18 @@ export const startQueries = (refresh) => onLink(["costly"], refresh);
 /** @param {keyof typeof sorts} key */
 const heading = (key) => sortHeading(sorts[key], key, costlySort() === key, false, () => go({ costly: key }));
 
+/** The queries that are stopped, or about to be. Their buttons stay until the next list comes. @type {Set<string>} */
+const stopped = new Set();
+
 /** @param {Query} q */
 async function cancel(q) {
+  if (stopped.has(q.id)) return;
+  stopped.add(q.id);
   try {
     await cancelQuery(q.id, token.value.trim());
     fill("cancelled", `Query ${q.id} has been stopped.`);
   } catch (err) {
+    stopped.delete(q.id);
     fill("cancelled", el("span", "error", `Query ${q.id} was not stopped: ${messageOf(err)}`));
     if (messageOf(err).includes("admin token")) {
       token.hidden = false;

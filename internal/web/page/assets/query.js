@@ -4,7 +4,7 @@ import { startBrowsing } from "./browse.js";
 import { button, byId, code, duration, el, fill, messageOf, tag } from "./dom.js";
 import { newEditor } from "./editor.js";
 import { go, onLink, read } from "./link.js";
-import { newView } from "./listing.js";
+import { linkedView, viewKeys } from "./listing.js";
 import { clampLength, now, scaled, shifted } from "./range.js";
 import { graphResult, tableResult } from "./result.js";
 import { spikesNote } from "./spikes.js";
@@ -14,7 +14,9 @@ import { moment, parseWallClock, wallClock } from "./time.js";
 /** @import {Range} from "./range.js" */
 /** @import {Result} from "./result.js" */
 
-const usualLimit = 200, highLimit = 5000, usualLength = 3600;
+const usualLimit = 200, highLimit = 5000, usualLength = 3600, freshSeconds = 60;
+/** The link's keys for the reader's choices about one query. */
+const choiceKeys = ["all", ...viewKeys];
 const form = byId("ask", HTMLFormElement), answerBox = byId("answer", HTMLElement);
 const length = byId("range", HTMLSelectElement), exact = byId("exact", HTMLInputElement), until = byId("end", HTMLInputElement);
 const step = byId("step", HTMLSelectElement), zoomedLength = new Option();
@@ -24,24 +26,27 @@ const editor = newEditor(byId("query", HTMLElement), namesScope, () => form.requ
 const moves = {
   "earlier": (r) => shifted(r, -0.5),
   "later": (r) => shifted(r, 0.5),
-  "zoom-in": (r) => (isUntilNow() ? shifted(scaled(r, 0.5), 1) : scaled(r, 0.5)), // A graph until now stays so.
+  "zoom-in": (r) => (showsPresent() ? shifted(scaled(r, 0.5), 1) : scaled(r, 0.5)), // A graph until now stays so.
   "zoom-out": (r) => scaled(r, 2),
 };
 
 let running = new AbortController();
-/** The reader's choices for one query. */
-let chosen = { query: "", limit: usualLimit, view: newView() };
 /** @type {Result} */
 let shown = { parts: [] };
 
 /** The page's own links always have a time, so that they show others what this reader saw. One that has none ends now. */
 function linkedEnd() {
-  const end = Math.floor(Number(read("end")));
-  return end > 0 && end < 1e11 ? end : undefined;
+  const end = Math.floor(Number(read("end") || NaN));
+  return end > -6e10 && end < 1e11 ? end : undefined;
 }
 
 /** Whether the next run ends at its own time, whichever time the link has. */
 const isUntilNow = () => linkedEnd() === undefined || read("now") === "true";
+
+/** Whether the graph on show ends now. One from an older link does not, though its next run would. */
+const showsPresent = () => isUntilNow() && now() - linkedRange().end <= freshSeconds;
+
+const linkedLimit = () => (read("all") === "true" ? highLimit : usualLimit);
 
 /** @returns {Range} */
 function linkedRange() {
@@ -66,18 +71,15 @@ function display(next) {
 
 /** @param {number} count of the series that came */
 function truncationNotice(count) {
-  const more = button(`Show up to ${highLimit}`, "show all", () => {
-    chosen.limit = highLimit;
-    void run();
-  });
+  const more = button(`Show up to ${highLimit}`, "show all", () => go({ all: "true" }, { replace: true }));
   const text = `Only the first ${count} series are shown, and the rest are cut off. Narrow the query, or choose with topk. `;
-  return el("p", "notice", text, chosen.limit < highLimit ? more : "");
+  return el("p", "notice", text, linkedLimit() < highLimit ? more : "");
 }
 
 /** @param {Awaited<ReturnType<typeof ask>>} answer @returns {Result} */
 function resultOf({ data, times }) {
   if (data.resultType !== "matrix" && data.resultType !== "vector") return { parts: [el("p", "", code(String(data.result[1])))] };
-  return times ? graphResult(data.result, times, chosen.view, moveTo) : tableResult(data.result, chosen.view);
+  return times ? graphResult(data.result, times, linkedView(), moveTo) : tableResult(data.result, linkedView());
 }
 
 /** @param {Awaited<ReturnType<typeof ask>>} answer @param {Range} range @param {number} tookMs */
@@ -92,7 +94,7 @@ function show(answer, range, tookMs) {
   const notes = [...warnings, ...infos].map((note) => (note === truncated ? truncationNotice(data.result.length) : el("p", "notice", note)));
   display({ ...result, parts: [about, ...notes, ...result.parts, leavesTable(tidemark.leaves)] });
   if (times && result.lines && result.refresh) {
-    const graph = { query: chosen.query, tenant, limit: chosen.limit, times, lines: result.lines, refresh: result.refresh };
+    const graph = { query: read("query"), tenant, limit: linkedLimit(), times, lines: result.lines, refresh: result.refresh };
     about.append(spikesNote(graph, running.signal));
   }
 }
@@ -102,13 +104,12 @@ async function run() {
   running.abort();
   running = new AbortController();
   const mine = running, query = read("query"), range = linkedRange();
-  if (query !== chosen.query) chosen = { query, limit: usualLimit, view: newView() };
   answerBox.style.minHeight = query ? `${answerBox.offsetHeight}px` : ""; // The page must not jump at each zoom.
   if (!query) return display({ parts: [] });
   display({ parts: [el("p", "busy", "Running… ", button("Stop", "stop", () => mine.abort()))] });
   const began = performance.now();
   try {
-    const asked = { query, exact: String(read("exact") === "true"), limit: String(chosen.limit) };
+    const asked = { query, exact: String(read("exact") === "true"), limit: String(linkedLimit()) };
     const answer = await ask(asked, linkedTenant(), range, Number(step.value), mine.signal);
     mine.signal.throwIfAborted();
     show(answer, range, performance.now() - began);
@@ -121,9 +122,9 @@ async function run() {
 
 function showEnd() {
   const end = isUntilNow() ? undefined : linkedEnd();
-  until.value = end ? wallClock(end * 1000) : "";
+  until.value = end === undefined ? "" : wallClock(end * 1000);
   until.dataset.linked = until.value;
-  byId("now", HTMLButtonElement).ariaPressed = String(!end);
+  byId("now", HTMLButtonElement).ariaPressed = String(end === undefined);
 }
 
 /** The link's keys for an end. @param {number} [seconds] or else now */
@@ -161,14 +162,15 @@ function follow() {
 function submit(times) {
   const query = editor.text().trim() ? editor.text() : "";
   const asked = { query, tenant: typedTenant(), range: length.value, step: step.value, exact: exact.checked ? "true" : "" };
-  go({ ...asked, ...endingAt(chosenEnd()), ...times }, { except: follow });
+  const forgotten = query === read("query") ? {} : Object.fromEntries(choiceKeys.map((key) => [key, ""]));
+  go({ ...asked, ...forgotten, ...endingAt(chosenEnd()), ...times }, { except: follow });
   follow();
 }
 
 /** A range that reaches the present goes on following it, and a zoom returns to the usual step. @param {Range} range */
 function moveTo({ start, end }) {
   const range = String(clampLength(end - start));
-  const present = isUntilNow() ? linkedRange().end : now();
+  const present = showsPresent() ? linkedRange().end : now();
   submit({ range, step: range === length.value ? step.value : "", ...endingAt(end < present ? end : undefined) });
 }
 
@@ -189,7 +191,7 @@ export function startQueryBox() {
     width = answerBox.clientWidth;
   }).observe(answerBox);
   matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => shown.draw?.());
-  onLink(["query", "tenant", "range", "end", "now", "step", "exact", "tz"], follow);
+  onLink(["query", "tenant", "range", "end", "now", "step", "exact", "tz", ...choiceKeys], follow);
   follow();
   startBrowsing(namesScope, (selector) => {
     editor.setText(selector);
@@ -199,7 +201,9 @@ export function startQueryBox() {
 
 /** Opens a query in the box without running it, since it may be a costly one. @param {string} query @param {string} [owner] unless the default tenant */
 export function offer(query, owner) {
-  showTenant(owner || defaultTenant);
+  const tenant = owner || defaultTenant;
+  if (tenant !== linkedTenant()) go({ query: "", tenant }); // Another tenant's answer must not stay under the form.
+  showTenant(tenant);
   editor.setText(query);
   editor.focus();
   form.scrollIntoView({ block: "center" });

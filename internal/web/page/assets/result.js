@@ -2,7 +2,7 @@
 import { button, code, duration, el, numberOf, whole } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { isDrawable, linesOf, nameOf, sharedLabels, swatch } from "./lines.js";
-import { listing, matching } from "./listing.js";
+import { linkView, listing, matching } from "./listing.js";
 import { moment } from "./time.js";
 
 /** @import {Series} from "./api.js" */
@@ -68,6 +68,7 @@ export function graphResult(series, times, view, zoom) {
   function nameCell(line) {
     const name = button("", line.name, (click) => {
       pick(view, line.name, click);
+      linkView(view);
       refresh();
     });
     name.append(swatch(line), code(line.shortName));
