@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,4 +57,43 @@ func TestKnownATenantsOwnLoadsOfHistoryPassItsQuota(t *testing.T) {
 	shop := shopWithQuota(t, "--series", "10")
 	reply := shop.Send(http.MethodPost, "/api/v1/write?history=true", teamScrape(0, time.Now()), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 	knownbug.Open(t, "history-passes-the-quota", errorIf(reply.Code == http.StatusNoContent, "2,000 present series got in under a quota of 10"))
+}
+
+func TestKnownAReadOfAllTenantsSeesWhatARetentionHides(t *testing.T) {
+	rig.Parallel(t)
+	tokens := rig.File(t, "tokens", "admin root\nread reader\n")
+	c := rig.Up(t, t.TempDir(), "--shards", "4", "--nodes", "1", "--token-file", tokens).Client
+	c.Token = "root"
+	c.Of("shop").Write(sampleOf(`g{age="expired"}`, rig.Now(second)-3*hour, 1))
+	setQuota(c, "shop", "--retention", "1h")
+	c.Token = "reader"
+	reply := c.Get("/api/v1/label/age/values?all_tenants=true")
+	require.Equal(t, http.StatusOK, reply.Code, reply.Body)
+	knownbug.Open(t, "read-token-passes-retention", errorIf(strings.Contains(reply.Body, "expired"), "a read token sees a hidden series"))
+}
+
+// Neither a checkpoint nor a new primary's keys say which series have had nothing but stale markers.
+func TestKnownMarkersBeforeARestartOpenTheQuota(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 1})
+	setQuota(c.Client, "shop", "--series", "10")
+	shop := c.Of("shop")
+	requireStored(shop, markersOf("m", 0, 300))
+	c.Nodes[0].Signal(syscall.SIGTERM)
+	rig.Until(t, "the node has stopped", c.Nodes[0].Exited)
+	require.NoError(t, c.Nodes[0].Start())
+	c.AwaitWhole()
+	finalReply(shop, numbered("m", 0, 300, 1))
+	knownbug.Open(t, "markers-before-restart", errorIf(seriesOf(shop, "m") > 22, "the series pass the ceiling of a quota of 10"))
+}
+
+func TestKnownALoneGatewaysRestartRefillsARate(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 1, Gateways: 1})
+	setQuota(c.Client, "shop", "--samples-per-second", "1")
+	shop := c.Of("shop")
+	requireStored(shop, numbered("m", 0, 5000, 1))
+	c.Restart(c.Gateways...)
+	reply := finalReply(shop, numbered("m", 0, 1, 1))
+	knownbug.Open(t, "restart-refills-the-rate", errorIf(reply.Code == http.StatusNoContent, "a tenant that is over an hour ahead of its rate may write"))
 }

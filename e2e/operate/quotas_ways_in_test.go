@@ -44,6 +44,8 @@ func TestEndedSeriesThatComeBackInARequestLeaveItsNewOnesNoRoom(t *testing.T) {
 		requireRejected(shop, scrape, `the metric "runaway"`)
 		require.Equal(t, 110, seriesOf(shop, "runaway"))
 		finalReply(shop, markersOf("runaway", 0, size))
+		requireStored(shop, numbered("runaway", 5000+size, 1, 1)) // Only a count that has seen the markers lets it in.
+		requireStored(shop, markersOf("runaway", 5000+size, 1))
 	}
 	requireStored(shop, numbered("runaway", 1000, 110, 1)) // a rollback
 }

@@ -116,6 +116,36 @@ func (r *Rates) Totals() map[tenant.ID]int64 {
 	return totals
 }
 
+// Savings is what a tenant has saved up, by one gateway's bucket.
+type Savings struct {
+	Rate    int64 `json:"rate"`
+	Samples int64 `json:"samples"` // 0 in debt
+}
+
+// Savings returns those of the tenants that this gateway has counted.
+func (r *Rates) Savings(now time.Time) map[tenant.ID]Savings {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := make(map[tenant.ID]Savings, len(r.buckets))
+	for id, b := range r.buckets {
+		rate := int64(b.rate)
+		all[id] = Savings{Rate: rate, Samples: int64(max(r.refillLocked(id, rate, now).balance, 0))}
+	}
+	return all
+}
+
+// Inherit lowers the buckets of a gateway that has just started, which are full, to another's Savings. It takes over no debt.
+func (r *Rates) Inherit(savings map[tenant.ID]Savings, quotas map[tenant.ID]Quota, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, s := range savings {
+		if s.Rate > 0 && s.Rate == Of(quotas, id).SamplesPerSecond {
+			b := r.refillLocked(id, s.Rate, now)
+			b.balance = min(b.balance, float64(s.Samples))
+		}
+	}
+}
+
 // Hear takes the Totals of the other gateways that answer, and counts what each has taken since the last call. One that was
 // missing then only sets a mark, so that the end of a partition brings no debt. What was taken over a long time, as while
 // this gateway was paused, is first set against the allowance of that time, which the bucket could not hold.

@@ -98,3 +98,22 @@ func TestWhatCannotWaitRunsUpNoDebt(t *testing.T) {
 	r.SpendSavings("a", rate, 1_000_000, now)
 	require.Equal(t, time.Second, r.Wait("a", rate, now))
 }
+
+func TestAGatewayThatStartsTakesOverSavingsButNoDebt(t *testing.T) {
+	const rate = 300
+	now := time.Unix(100, 0)
+	quotas := map[tenant.ID]Quota{Defaults: {SamplesPerSecond: rate}, "raised": {SamplesPerSecond: 2 * rate}}
+	var running, started Rates
+	for id, seconds := range map[tenant.ID]int64{"busy": 9, "flooding": 500, "raised": 10} {
+		running.Spend(id, rate, seconds*rate, now)
+	}
+	now = now.Add(2 * time.Second)
+	started.Inherit(running.Savings(now), quotas, now)
+	for id, seconds := range map[tenant.ID]int64{"busy": 3, "flooding": 0, "raised": 10, "idle": 10} {
+		own := Of(quotas, id).SamplesPerSecond
+		started.Spend(id, own, seconds*own, now)
+		require.Zero(t, started.Wait(id, own, now), id)
+		started.Spend(id, own, own, now)
+		require.Equal(t, time.Second, started.Wait(id, own, now), id)
+	}
+}
