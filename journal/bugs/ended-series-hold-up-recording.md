@@ -8,7 +8,7 @@
 Writes stalled for 30 s, and then for 4 to 11 s nine more times, at most a minute apart. Three things add up:
 
 1. `checkMost` takes "most series are silent" for a sender that is behind. The manual gives up a backlog that has not begun to come, but this check only counts. So one healthy series with a sample from the outage makes all the others' backlog pass for begun, and the rule waits for twice the outage's length.
-2. Outages that follow each other closely are one `Hold`, and its length includes the calm between them.
+2. Outages that follow each other closely are one `Hold`, and its length included the calm between them. That was [mended later](dropped-series-stall-recording.md), and the figures below are from before.
 3. `AwaitedUntil` is one time for the whole rule. Each new outage moves it, and so does a stray late sample that passes for a backlog gaining ground. Until then, every outage that the rule has not got past counts again, even one that was due long ago.
 
 The logs have only the first failure of a run, so the shares of these three come from the simulation. It had one live series, a new series of one sample every 20 s, and in some runs a late sample every 5 s.

@@ -10,6 +10,6 @@
 
 **Cost.** A true page can be up to 70 s late after a fault, if a scrape is missing for good. If the subquery passes a limit, that holds for all of the rule's alerts. Shards cannot run it, since it uses `time()`. On a gateway of 512 MiB it passed with 2,500 series and failed with 10,000.
 
-**What is left.** A series that began within 15 s of the fault has no usual gap to compare with.
+**What is left.** A series that began within 15 s of the fault had no usual gap to compare with. That was [mended later](young-series-pages-falsely.md).
 
 **Tests.** `TestAPendingAlertWaitsForAHoleBehindItsNewestSamples`, and `TestKnownAHoleAmongManySeriesDelaysTheOthersAlerts`.

@@ -18,6 +18,6 @@
 
 **Cost.** A true page on a held or ended series is late, until its samples come or are given up. That is at most 5 minutes after the fault began, or one `for` after a gap in which the alert was absent. A replay with pending alerts runs each query twice.
 
-**What is left.** A gateway that is silent for over a minute is given up, and the alert then fires on the last sample. Its sender [looks like one that has ended](../rules-and-late-senders.md#what-no-wait-can-mend), for which Prometheus fires too. If the second query fails or takes over 10 s, the alert fires without it.
+**What is left.** A gateway that is silent for over a minute is given up, and the alert then fires on the last sample. Its sender [looks like one that has ended](../rules-and-late-senders.md#what-no-wait-can-mend), for which Prometheus fires too. A second query that failed let the alert fire, which was [mended later](failed-look-back-pages-falsely.md).
 
 **Tests.** `TestAPendingAlertGoesByTheSamplesThatASilentGatewayHeldUp`, `TestASilentGatewayDelaysNoAlertOfAnotherSender`, `TestAPendingAlertFiresOnceItsSenderIsGivenUp`, and `TestKnownAPendingAlertFiresOnTheLastSampleBeforeALongSilence`.
