@@ -244,11 +244,15 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 	for _, sum := range sums {
 		guardCollisions(sum)
 	}
+	joiningInfos(bound, r.q.Query, r.req.scope.IsSeveral())
 	stmt.Expr = countingValues(bound, p.madeLabels, r.memory.charge)
 	if r.finishesSums() || awkward(p.histograms) {
 		summing(stmt.Expr, p.cancellation)
 	}
 	stmt.Expr = withLeanRanks(withStoppableReplacing(ctx, stmt.Expr))
+	if r.req.scope.IsSeveral() {
+		stmt.Expr = withSortedLimits(stmt.Expr, r.req.Step > 0)
+	}
 	stmt.End, stmt.Interval = time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
 	return query.Exec(ctx)
 }

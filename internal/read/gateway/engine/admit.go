@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/plan/leaf"
-	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/sched"
 )
 
@@ -51,11 +49,7 @@ func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
 
 // shards gives those that the query reads, each with whether it is first asked for a summary.
 func (r *run) shards(yield func(cluster.ShardID, bool) bool) {
-	reads := r.reads
-	if len(r.q.Raw) > 0 {
-		reads = []gather.Read{{Leaf: new(leaf.Leaf)}} // Any may be.
-	}
-	for _, rd := range reads {
+	for _, rd := range r.reads {
 		var shards []cluster.ShardID
 		if r.req.Exact {
 			shards = r.m.ShardsFor(rd.Leaf.Matchers)

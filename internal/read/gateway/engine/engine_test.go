@@ -163,7 +163,7 @@ func TestRawSamplesObeyThePlanVersionToo(t *testing.T) {
 	for name, query := range map[string]string{
 		"in a leaf of samples": `quantile_over_time(scalar(min(g)) / 1000, {i="0", __name__!="g"}[5m])`,
 		"of fifty years":       `quantile_over_time(scalar(min(g)) / 1000, {i="0", __name__!="g"}[50y])`,
-		"in no leaf":           `scalar(min(g)) * info({i="0", __name__!="g"})`,
+		"under info":           `scalar(min(g)) * info({i="0", __name__!="g"})`,
 	} {
 		t.Run(name, func(t *testing.T) { readSamplesFromANodeThatIsBehind(t, query) })
 	}

@@ -98,9 +98,8 @@ func TestExperimentalFunctionsOnEveryPath(t *testing.T) {
 			end := noon - (3-round)*30*second
 			for _, req := range []engine.Request{{Query: query, End: noon}, {Query: query, Start: end - 10*minute, End: end, Step: 30 * second}} {
 				for _, names := range [][]string{{"main"}, {"a"}, {"a", "b.c"}} {
-					req := req
-					if len(names) > 1 && strings.Contains(query, "limitk") { // Its operand is no leaf, so any of its series will do.
-						req.Query = "count(" + query + ")"
+					if len(names) > 1 && strings.Contains(query, "info(") { // Prometheus would mix their targets.
+						continue
 					}
 					check(whole, names, req)
 					check(sliced, names, req)

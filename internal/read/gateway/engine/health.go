@@ -31,7 +31,7 @@ func (e *Engine) LookupWarnings(l Lookup) []string {
 
 // warnIfInDoubt adds mayBeStale to the result of q, if it is due.
 func (e *Engine) warnIfInDoubt(q *query, res *Result) {
-	doubted := len(q.Raw) > 0 && e.isInDoubt(nil) // Raw samples may come from any shard.
+	doubted := false
 	for _, part := range q.Parts {
 		doubted = doubted || e.isInDoubt(part.Leaf.Matchers)
 	}

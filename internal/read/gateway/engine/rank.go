@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -25,7 +26,7 @@ const (
 // maxEngineK is the largest constant k that is left to the engine. A group's room is then no more than a series takes anyway.
 const maxEngineK = 16
 
-// A ranker evaluates one topk or bottomk. It lies past the end of a call's arguments, as a hook does.
+// A ranker evaluates one topk, bottomk or limitk. It lies past the end of a call's arguments, as a hook does.
 type ranker struct {
 	parser.NumberLiteral
 	agg        *parser.AggregateExpr
@@ -42,6 +43,23 @@ func withLeanRanks(expr parser.Expr) parser.Expr {
 	if !ok || !isCostlyRank(agg) {
 		return expr
 	}
+	return rankerCall(agg)
+}
+
+// withSortedLimits returns expr with each limitk of a range taking its series in the order of their labels. Several tenants' series are
+// joined by `or`, which in a range gives them in a new order each time. It modifies expr.
+func withSortedLimits(expr parser.Expr, inRange bool) parser.Expr {
+	_, isSubquery := expr.(*parser.SubqueryExpr)
+	for _, operand := range operandsOf(expr) {
+		*operand = withSortedLimits(*operand, inRange || isSubquery)
+	}
+	if agg, ok := expr.(*parser.AggregateExpr); ok && agg.Op == parser.LIMITK && inRange {
+		return rankerCall(agg)
+	}
+	return expr
+}
+
+func rankerCall(agg *parser.AggregateExpr) *parser.Call {
 	r := &ranker{agg: agg, grouping: newGrouper(agg.Grouping, agg.Without), minK: math.Inf(1), maxK: math.Inf(-1)}
 	call := ownCall(rankName, r, passedThrough(rankLimitName, agg.Param, r), agg.Expr)
 	call.PosRange = agg.PosRange
@@ -105,7 +123,7 @@ func (r *ranker) rank(out promql.Vector, k float64, operand promql.Vector) (_ pr
 			indexes[group] = i
 			groups = append(groups, nil)
 		}
-		if sample.H == nil {
+		if sample.H == nil || r.agg.Op == parser.LIMITK {
 			groups[i] = append(groups[i], sample)
 		} else if raised == nil {
 			raised.Add(annotations.NewHistogramIgnoredInAggregationInfo(r.agg.Op.String(), r.agg.PosRange))
@@ -120,6 +138,9 @@ func (r *ranker) rank(out promql.Vector, k float64, operand promql.Vector) (_ pr
 
 // compare puts the better sample first. NaN is the worst for both aggregations, and the lowest for cmp.Compare.
 func (r *ranker) compare(a, b promql.Sample) int {
+	if r.agg.Op == parser.LIMITK {
+		return labels.Compare(a.Metric, b.Metric)
+	}
 	if r.agg.Op == parser.TOPK {
 		return cmp.Compare(b.F, a.F)
 	}

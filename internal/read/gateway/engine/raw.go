@@ -111,7 +111,13 @@ func (s *rawStorage) followedBy(next *rawStorage) *rawStorage {
 
 // Select is lazy, because the engine also calls it for the stand-ins of leaves, and then ignores the result.
 func (s *rawStorage) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
-	return &lazySet{fetch: func() (promql.Matrix, error) { return s.findVisible(ctx, ms, hints.Start, hints.End) }}
+	return &lazySet{fetch: func() (promql.Matrix, error) {
+		if last := len(ms) - 1; last > 0 && ms[last].Name == keptName {
+			m, err := s.findVisible(ctx, ms[:last], hints.Start, hints.End)
+			return keepNames(m), err
+		}
+		return s.findVisible(ctx, ms, hints.Start, hints.End)
+	}}
 }
 
 // A View stands between the stored samples and a query.

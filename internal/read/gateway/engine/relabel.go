@@ -78,7 +78,7 @@ func (r *run) chargeRelabelling(p *pass) error {
 	if !found {
 		return nil
 	}
-	rl := relabelling{q: r.q.Query, fetches: len(r.q.Raw) > 0, stored: map[string]extent{}}
+	rl := relabelling{q: r.q.Query, stored: map[string]extent{}}
 	for i := range p.answers {
 		res := &p.answers[i].Result
 		m := res.Matrix

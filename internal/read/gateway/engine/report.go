@@ -138,12 +138,6 @@ func (e *Engine) Explain(ctx context.Context, req Request) (*Explanation, error)
 	for i := range answers {
 		out.Leaves[i] = r.explain(i, &answers[i])
 	}
-	for _, raw := range q.Raw {
-		out.Leaves = append(out.Leaves, LeafExplanation{
-			Expr: raw.Expr, Path: PathExact, Start: req.Start, End: req.End, Step: req.Step,
-			Reason: raw.Why, Next: "no summary will answer it: the gateway fetches its raw samples",
-		})
-	}
 	unread := slices.DeleteFunc(r.reads, func(rd gather.Read) bool { return !hasNoStep(rd) })
 	summaries := slices.DeleteFunc(answers, func(a gather.Answer) bool { return a.Summary == nil })
 	out.Path = pathOf(len(summaries), len(out.Leaves)-len(unread))

@@ -148,7 +148,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 	if err := r.e.compile(ctx, r.q, r.req); err != nil {
 		return err
 	}
-	if len(r.q.Parts)+len(r.q.Raw) > 0 {
+	if len(r.q.Parts) > 0 {
 		if r.m, r.p, err = r.e.gatherer.Cluster(ctx); err != nil {
 			return err
 		}

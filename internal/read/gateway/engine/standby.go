@@ -52,7 +52,7 @@ func (e *Engine) answerFromStandby(ctx context.Context, q *query, req Request, p
 
 // keepStandby follows an answer that was joined from pieces. It asks for no summary whose samples the gateway could not hold.
 func (e *Engine) keepStandby(q *query, req Request, pieces []Request, res *Result) {
-	if req.Exact || req.forbidden || len(q.Raw) > 0 {
+	if req.Exact || req.forbidden {
 		return
 	}
 	if res.Trace.Path == PathSummary {

@@ -40,7 +40,7 @@ func (e *Engine) prepareFor(ctx context.Context, req Request) (_ *query, _ Reque
 		req.Exact = true
 	}
 	q, req, err := e.prepare(req)
-	if err == nil && len(q.Parts)+len(q.Raw) > 0 {
+	if err == nil && len(q.Parts) > 0 {
 		req.floors, err = e.floorsFor(ctx, req.scope)
 		req.floors.common = req.commonFloor
 	}

@@ -43,7 +43,7 @@ func treatsMarks(node parser.Node) (adds, passes bool) {
 	switch n := node.(type) {
 	case *parser.Call:
 		name := n.Func.Name
-		return name == "sum_over_time" || name == "avg_over_time", keepsName(name) || name == "label_replace" || name == "label_join"
+		return name == "sum_over_time" || name == "avg_over_time", keepsName(name) || name == "label_replace" || name == "label_join" || name == InfoName
 	case *parser.AggregateExpr:
 		return n.Op == parser.SUM || n.Op == parser.AVG, n.Op == parser.LIMITK || n.Op == parser.LIMIT_RATIO
 	case *parser.BinaryExpr:

@@ -30,6 +30,9 @@ func (q *Query) findNarrowings() {
 	}
 	uses := q.countUses()
 	parser.Inspect(q.Above, func(node parser.Node, _ []parser.Node) error {
+		if call, ok := node.(*parser.Call); ok && call.Func.Name == InfoName {
+			q.narrowInfo(call, uses)
+		}
 		n, _ := node.(*parser.BinaryExpr)
 		if n == nil || n.VectorMatching == nil || n.Op == parser.LOR {
 			return nil

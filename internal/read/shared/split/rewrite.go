@@ -73,9 +73,12 @@ func (s *splitter) rewrite(e parser.Expr, in *scope, rough bool) parser.Expr {
 
 func (s *splitter) rewriteCall(n *parser.Call, in *scope, rough bool) parser.Expr {
 	switch n.Func.Name {
-	case "info":
-		s.leaveRaw(n)
-		return n
+	case InfoName:
+		if !s.q.Infos[n.Func].OfOneMetric() {
+			n.Args[0] = s.rewrite(n.Args[0], in, false)
+			s.needSamples(n.Args[1], in)
+			return n
+		}
 	case "timestamp", "start_timestamp":
 		// Over a bare selector these see the samples' own times, which a stand-in does not have.
 		if vs, ok := n.Args[0].(*parser.VectorSelector); ok {
@@ -239,9 +242,4 @@ func (s *splitter) addPart(part *Part) int {
 	}
 	s.q.Parts[i] = part
 	return i
-}
-
-func (s *splitter) leaveRaw(info *parser.Call) {
-	s.q.NeedsSamples = true
-	s.q.Raw = append(s.q.Raw, RawSelector{Expr: info.String(), Why: "info chooses the series that it reads while it runs"})
 }

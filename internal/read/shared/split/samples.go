@@ -44,11 +44,6 @@ func (s *splitter) needSamples(e parser.Node, in *scope) {
 		return
 	case *parser.SubqueryExpr:
 		in = subqueryScope(in, n)
-	case *parser.Call:
-		if n.Func.Name == "info" {
-			s.leaveRaw(n)
-			return
-		}
 	}
 	for child := range parser.ChildrenIter(e) {
 		s.needSamples(child, in)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/fault"
@@ -60,10 +59,10 @@ type Query struct {
 	Above parser.Expr
 	// Sites are the nodes of Above, in the order in which the engine finishes them.
 	Sites []Site
-	// NeedsSamples is set if Above has selectors that are no stand-ins. Each has a Part of leaf.Samples, or is in Raw.
+	// NeedsSamples is set if Above has selectors that are no stand-ins. Each has a Part of leaf.Samples.
 	NeedsSamples bool
-	// Raw holds the expressions whose selectors are in no leaf.
-	Raw []RawSelector
+	// Infos has the calls of InfoName.
+	Infos map[*parser.Function]Info
 	// Parameters are what may stand between some of those selectors and a smaller leaf.
 	Parameters []Parameter
 	// Joins are those that the shards can do.
@@ -99,9 +98,6 @@ type Query struct {
 
 	adders map[*parser.VectorSelector][]parser.Node // what adds up the histograms of such a selector
 }
-
-// RawSelector is a selector that needs raw samples on the gateway.
-type RawSelector struct{ Expr, Why string }
 
 // Mode is how much a split assumes of the data. Each assumes less than the one before.
 type Mode uint8
@@ -150,14 +146,17 @@ func (m Mode) SplitFor(tenants tenant.Scope, p parser.Parser, text string, t Tim
 	if err != nil {
 		return nil, err
 	}
+	infos := map[*parser.Function]Info{}
+	if err := joinInfos(expr, t, infos); err != nil {
+		return nil, fault.Invalid("%w", err)
+	}
 	byTenant := tenantSplitter{tenants: tenants, mode: m}
 	if expr, err = byTenant.separate(expr, text); err != nil {
 		return nil, err
 	}
-	q := &Query{Text: text, times: t, standIns: map[*parser.VectorSelector]int{}, adders: map[*parser.VectorSelector][]parser.Node{}}
+	q := &Query{Text: text, Infos: infos, times: t, standIns: map[*parser.VectorSelector]int{}, adders: map[*parser.VectorSelector][]parser.Node{}}
 	q.Pinned, q.Contextual = timeUse(expr)
-	step := time.Duration(t.Step) * time.Millisecond
-	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {
+	if expr, err = t.preprocess(expr); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
 	if hasTinyStep(expr) {

@@ -157,7 +157,7 @@ func TestCorpusSplitsIntoLeavesOnly(t *testing.T) {
 	for _, c := range queries {
 		q := mustSplit(t, c.Expr)
 		if !q.Stepwise() {
-			t.Errorf("%s needs raw samples: %v", c.Expr, q.Raw)
+			t.Errorf("%s needs raw samples", c.Expr)
 		}
 		mustCompile(t, q)
 	}

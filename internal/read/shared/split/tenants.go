@@ -88,10 +88,7 @@ func (s *tenantSplitter) rewriteAggregate(n *parser.AggregateExpr) {
 }
 
 func (s *tenantSplitter) rewriteCall(n *parser.Call) parser.Expr {
-	switch n.Func.Name {
-	case "info": // The engine reads all its samples.
-		return n
-	case "absent", "absent_over_time": // These make labels from their selector.
+	if n.Func.Name == "absent" || n.Func.Name == "absent_over_time" { // These make labels from their selector.
 		if selector := selectorIn(n.Args[0]); selector != nil {
 			return s.forEach(n, selector, parser.LAND)
 		}
