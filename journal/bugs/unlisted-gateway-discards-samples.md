@@ -7,6 +7,9 @@
 **Fix.** A gateway has the lease only while it is sure that the leading controller lists it, which is for 3.5 s after an admitted heartbeat. Otherwise it reads the settings for each request. A command asks the leader for the list after its change has committed, and waits the lease out if the leader or a listed gateway is silent.
 With no lease, a gateway discards a sample only on the word of the settings' own shard.
 
+**Two holes in that fix.** The script still failed on `queries unblock`, since a block was judged before the lease was. And the model that tested this fix lost 15 of 15 samples at a running gateway that had just been decommissioned, which leaves the map at once.
+Now a query is refused only by a copy within its lease, and the first command that sees a new departure waits the lease out. `TestAnEditWaitsOutTheLeaseOfAGatewayThatHasJustDeparted` shows the second.
+
 **Options that lost.**
 
 | option | why not |

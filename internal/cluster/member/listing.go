@@ -6,8 +6,8 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// listingLease is for how long after a heartbeat the leader surely keeps a gateway in the map. It takes one out only after
-// four seconds of silence or more.
+// listingLease is for how long after a heartbeat the leader surely keeps a gateway in the map. Unless an operator
+// decommissions it, the leader takes one out only after four seconds of silence or more.
 const listingLease = 3500 * time.Millisecond
 
 // A listing is a time throughout which the cluster's newest map has this member.

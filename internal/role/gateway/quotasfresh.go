@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +59,24 @@ func (l *looks) latest() (ended, counted time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.ended, l.counted
+}
+
+// departures tells when the leases of decommissioned gateways have run out. Those leave the map at once, and may still serve.
+type departures struct {
+	mu     sync.Mutex
+	known  []cluster.ID
+	seenAt time.Time // when known was first seen
+}
+
+// haveLapsed takes the newest map's list of departed members.
+func (d *departures) haveLapsed(departed []cluster.ID, now time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !slices.Equal(departed, d.known) {
+		d.known = departed
+		d.seenAt = now
+	}
+	return now.Sub(d.seenAt) >= quotasLease
 }
 
 // keepFresh runs until ctx ends. The mirror must be set.
