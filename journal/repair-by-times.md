@@ -70,6 +70,8 @@ A gateway that dies in a backfill hands nothing over. Listing each batch before 
 `TestRecordedSamplesEndAsTheQueryGivesThemWhateverAnOperatorDoes` adds edits, deletions, blocks, a quota and backfills to lagging senders and faults. Its rules are fixed, and it has no restores.
 Two of its first failures were its own: its quota refused stale markers too, and it looked for a deletion under the wrong name. The first shows how much rests on a marker: with one lost, the repair cannot prove that a series is the rule's.
 
+On real processes, a tester's recorder of requests ran three new seeds of overlapping faults, with three nodes, two gateways and 180 s each. It found no violation, and no recorded time that differed. That was before the last change to loops.
+
 ## Other costs
 
 - A rule with no selector now makes a look before each evaluation.
