@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -57,13 +60,36 @@ func (j *Job) keepSettings(ctx context.Context, m *Manifest, s tenantSettings) e
 	return err
 }
 
+// tenantsWithSamples reads the metrics' names a page at a time, since all tenants' together may not fit a gateway.
 func (j *Job) tenantsWithSamples(ctx context.Context) ([]tenant.ID, error) {
-	metrics, err := j.metricNames(ctx)
-	present := map[tenant.ID]bool{}
-	for _, name := range metrics {
-		present[tenant.OfMetric(name)] = true
+	return tenantsAmongMetrics(func(selector string) ([]string, error) {
+		return j.metricNamesOf(ctx, url.Values{"match[]": {selector}, "limit": {strconv.Itoa(namesPerPage)}})
+	})
+}
+
+const namesPerPage = 5000
+
+// tenantsAmongMetrics asks each time for the names of tenants that it has not met yet.
+func tenantsAmongMetrics(firstNames func(selector string) ([]string, error)) (found []tenant.ID, _ error) {
+	wanted, met := ".+", []string{""}
+	for {
+		names, err := firstNames(fmt.Sprintf(`{__name__=~%q,__name__!~%q}`, wanted, strings.Join(met, "|")))
+		for _, name := range names {
+			id, metric := tenant.Split(name)
+			if slices.Contains(found, id) {
+				continue
+			}
+			found = append(found, id)
+			if id == tenant.Default {
+				wanted = "__tenant__/.+"
+			} else {
+				met = append(met, regexp.QuoteMeta(strings.TrimSuffix(name, metric))+".*")
+			}
+		}
+		if err != nil || len(names) < namesPerPage {
+			return found, err
+		}
 	}
-	return slices.Collect(maps.Keys(present)), err
 }
 
 // restoreQuotas comes before the samples, so that none shows past its tenant's retention. It passes over a tenant that has a quota

@@ -13,3 +13,8 @@
 **Cost.** 0.6.0 now restores the default quota's limits for each tenant, and sets no default one. No member of the manifest is read by 0.6.0 and skipped by 0.5.0.
 
 **Tests.** `TestAClusterOfAnEarlierReleaseRestoresABackupWithEverySetting`, which CI runs with both releases, and `TestADefaultQuotaIsSpelledOutForEachTenant`.
+
+## That fix made a new bug
+
+To give each tenant the default quota's limits, a backup listed all tenants' metric names at once. The model that tested the fix got 422 and no backup, with 240,000 names on a gateway of 256 MiB.
+The names now come a page at a time, and each page leaves out the tenants that have been met. The list of `tidemark tenants` would not do, since it lacks a tenant that has only history. `TestTenantsAreFoundAmongMoreMetricsThanOneLookUpGives` shows it.
