@@ -15,3 +15,11 @@ Among several names of one job and instance, the one whose scrape was due wins, 
 With no `target_info`, only the beat tells a job's loopback ports apart.
 
 **Tests.** `TestATargetHasOneUpWhateverIsPromotedOrDropped` and the five after it.
+
+## That fix made a new bug
+
+The model that tested it used a real collector with all attributes promoted. A failure took the target's own labels from the stored `up` too. So a dead target's 0s went into a healthy sibling's `up`, and stale markers missed their gauges. 0.6.0 was right on both.
+
+A label is now inherited only if the instance's `target_info` has it, where that `up` has had a success in the last 15 minutes. `TestAFailureInheritsNoLabelThatItsResourceNeverHad` shows it.
+
+**Open.** With no such success, or with `target_info` dropped, nothing tells the two kinds apart. A label that is removed from a target while it is down then stays in its `up` until it returns: `TestKnownALabelThatIsRemovedLongAfterItsTargetFailedStaysInItsUp`. We kept the fix, since the old bug took only one failed scrape.

@@ -115,8 +115,12 @@ func (f *followUp) joinParts(ctx context.Context, stored *scrapeFinder, s scrape
 	if err != nil {
 		return err
 	}
+	infos, err := stored.read(ctx, infoMetadata().Name, s.t, targetLabels(id.job, owner)...)
+	if err != nil {
+		return err
+	}
 	s.hasMarkers = true
-	inherited := inheritedBy(s, nil, namesIn(ups)[owner])
+	inherited := inheritedBy(s, nil, namesIn(ups, infos)[owner])
 	for _, metric := range reports {
 		all, err := stored.read(ctx, metric, s.t, targetLabels(id.job, id.instance)...)
 		if err != nil {

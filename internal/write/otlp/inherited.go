@@ -25,18 +25,29 @@ type upName struct {
 	ups    beat
 }
 
-// namesIn returns them by instance.
-func namesIn(ups promql.Matrix) map[string][]upName {
+// namesIn returns them by instance. An up also has its target's own labels, which came with the point and are not inherited. The
+// target_info of a scrape that succeeded tells those from the resource's.
+func namesIn(ups, infos promql.Matrix) map[string][]upName {
+	resources := map[string][]labels.Labels{}
+	for _, info := range infos {
+		instance := info.Metric.Get(model.InstanceLabel)
+		resources[instance] = append(resources[instance], info.Metric)
+	}
 	names := map[string][]upName{}
 	for _, up := range ups {
+		instance := up.Metric.Get(model.InstanceLabel)
+		isDescribed := len(resources[instance]) > 0 && slices.ContainsFunc(up.Floats, func(p promql.FPoint) bool { return p.F == 1 })
 		name := upName{ups: up.Floats}
 		up.Metric.Range(func(l labels.Label) {
 			isOwn := slices.Contains([]string{model.MetricNameLabel, model.JobLabel, model.InstanceLabel, placement.ProcessLabel}, l.Name)
-			if !isOwn && !strings.HasPrefix(l.Name, "otel_scope_") {
+			if isOwn || strings.HasPrefix(l.Name, "otel_scope_") {
+				return
+			}
+			has := func(resource labels.Labels) bool { return resource.Get(l.Name) == l.Value }
+			if !isDescribed || slices.ContainsFunc(resources[instance], has) {
 				name.labels = append(name.labels, l)
 			}
 		})
-		instance := up.Metric.Get(model.InstanceLabel)
 		names[instance] = append(names[instance], name)
 	}
 	return names
@@ -114,7 +125,7 @@ func (f *scrapeFinder) inheritPromoted(ctx context.Context, all pmetric.Metrics,
 	return nil
 }
 
-// storedNames returns, by instance, those of the targets of some failures of one job and period. It reads once, since many may fail together.
+// storedNames returns, by instance, those of the targets of some failures of one job and period. It reads them together, since many may fail together.
 func (f *scrapeFinder) storedNames(ctx context.Context, failures []scrape) (map[string][]upName, error) {
 	var instances []string
 	for _, s := range failures {
@@ -126,9 +137,16 @@ func (f *scrapeFinder) storedNames(ctx context.Context, failures []scrape) (map[
 		return nil, err
 	}
 	first := failures[0]
-	selector := []*labels.Matcher{{Name: model.MetricNameLabel, Value: "up"}, {Name: model.JobLabel, Value: jobOf(first.attributes)}, ofInstances}
-	ups, err := f.readAround(ctx, selector, periodOf(first.t))
-	return namesIn(ups), err
+	read := func(metric string) (promql.Matrix, error) {
+		selector := []*labels.Matcher{{Name: model.MetricNameLabel, Value: metric}, {Name: model.JobLabel, Value: jobOf(first.attributes)}, ofInstances}
+		return f.readAround(ctx, selector, periodOf(first.t))
+	}
+	ups, err := read("up")
+	if err != nil {
+		return nil, err
+	}
+	infos, err := read(infoMetadata().Name)
+	return namesIn(ups, infos), err
 }
 
 // instanceOf follows locateFailures.

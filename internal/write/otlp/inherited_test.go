@@ -1,11 +1,15 @@
 package otlp
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/tenant/promote"
 )
 
@@ -120,4 +124,61 @@ func TestTwinsKeepTheirOwnFailuresWhateverTellsThemApart(t *testing.T) {
 			}
 		}
 	}
+}
+
+// sendLabelled sends a scrape whose points have one of the target's own labels, which a collector makes an attribute of each point.
+func (r *rig) sendLabelled(name, value string, scrape ...reading) {
+	body, err := io.ReadAll(encode(r.t, scrape...))
+	require.NoError(r.t, err)
+	all, err := new(pmetric.ProtoUnmarshaler).UnmarshalMetrics(body)
+	require.NoError(r.t, err)
+	for _, resource := range all.ResourceMetrics().All() {
+		resource.ScopeMetrics().At(0).Metrics().At(0).Gauge().DataPoints().At(0).Attributes().PutStr(name, value)
+	}
+	body, err = new(pmetric.ProtoMarshaler).MarshalMetrics(all)
+	require.NoError(r.t, err)
+	require.NoError(r.t, writeAll(r.t, r.gateways[0], Format{}, bytes.NewReader(body)))
+}
+
+func TestAFailureInheritsNoLabelThatItsResourceNeverHad(t *testing.T) {
+	const address = "service.instance.id=10.0.0.7:80"
+	for _, rule := range []promote.Rule{{All: true}, {Names: []string{"module", "build"}}} {
+		start := func() *rig {
+			r := newReadingRig(t)
+			r.promote(promote.Change{From: 1, Rule: rule})
+			return r
+		}
+
+		r := start()
+		healthy, dead := sidecar{own: address, target: "build=1"}, sidecar{own: address, offset: 3}
+		for i := range 8 {
+			r.sendLabelled("module", "extra", healthy.scrape(i, true)...)
+			r.send(dead.scrape(i, false)...)
+			require.ElementsMatch(t, []float64{0, 1}, r.latest("up"), "a dead target beside a healthy one at its address")
+		}
+
+		r = start()
+		target := sidecar{own: address, target: "build=1"}
+		for i := range 6 {
+			points := target.scrape(i, i < 4)
+			r.sendLabelled("module", "relabelled away", points[0])
+			r.send(points[1:]...)
+		}
+		r.requireOneTarget(false, 5)
+	}
+}
+
+func TestKnownALabelThatIsRemovedLongAfterItsTargetFailedStaysInItsUp(t *testing.T) {
+	r := newReadingRig(t)
+	r.promote(promote.Change{From: 1, Rule: promote.Rule{All: true}})
+	target := sidecar{own: "service.instance.id=10.0.0.7:80"}
+	for i := range 5 {
+		r.sendLabelled("team", "old", target.scrape(i, false)...)
+	}
+	r.send(target.scrape(5, false)...)
+	var broken error
+	if names := r.stored(); len(names) == 1 {
+		broken = fmt.Errorf("the last up went on in %v", names)
+	}
+	knownbug.Open(t, "failure-inherits-target-labels", broken)
 }
