@@ -72,3 +72,5 @@ Folders that 0.6.0 had left in a crash loop, after three kills of each node, sta
 **Folders that a new pair had left so started at 123.** Their acknowledged streams take 248 MB, and no checkpoint frees those.
 
 The first backlog was bound by the cores, and the node that I watched refused no entry in its first 45 s. With the old sixteenth still in place a node wrote 60 checkpoints a second, in 30% of its time.
+
+One node of 1 GiB peaked at 90 after a late scrape at 84% of its limit, at 88 after a backlog at 92%, and at 87 with 600,000 histograms. The cost to plain writes was not measured, since the machine was never idle.

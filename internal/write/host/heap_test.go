@@ -27,8 +27,9 @@ import (
 const (
 	weighedMemory = 64 << 20
 	weighedShards = 8
-	// The heap may exceed what the budget knows of by this much. That is about 25 bytes for each series.
-	mostUncounted = weighedMemory / 16
+	// The heap may exceed what the budget knows of by this much. That is 30 bytes for each series. Late samples come to 20, in
+	// notes of rewrites and in maps that have just doubled.
+	mostUncounted = weighedMemory / 12
 )
 
 // A node keeps to its memory by what it counts. If this fails, some structure that grows with the series or the samples is
