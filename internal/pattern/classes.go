@@ -70,7 +70,8 @@ func (p classPrinter) standIn(ranges []rune) *syntax.Regexp {
 	}
 	if p.isCaseless[text] {
 		narrow.Rune = []rune{'0', '1'}
-		if runesIn(ranges) < unicode.MaxRune-maxSet { // To fold it again would change nothing, and take milliseconds.
+		if listsFew := strings.HasPrefix(text, "[^") && runesIn(ranges) >= unicode.MaxRune-maxSet; !listsFew {
+			// To fold it again would change nothing, and take milliseconds.
 			text = "(?-i:" + text + ")"
 		}
 	}

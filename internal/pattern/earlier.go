@@ -13,7 +13,7 @@ import (
 
 // AsEarlier returns a matcher that selects what m does in release 0.6.0. It compiles nothing.
 func AsEarlier(m *labels.Matcher) *labels.Matcher {
-	if !IsRegexp(m.Type) || (!mayMixCases(m.Value) && !expands(m.Value)) { // That reading also has no limit.
+	if !IsRegexp(m.Type) || (!mayMixCases(m.Value) && !expands(m.Value) && nestingEffort(m.Value) == 0) { // That reading also has no limit.
 		return m
 	}
 	return (&handle{source: source{text: m.Value, isEarlier: true}}).matcher(m.Type, m.Name)

@@ -82,7 +82,7 @@ func (s source) examine() survey {
 	if s.isList() {
 		return survey{Cost: Cost{Steps: len(s.text)}, bytes: len(s.text) + perListed*(strings.Count(s.text, "|")+1)}
 	}
-	excess := classEffort(s.text)
+	excess := parseEffort(s.text)
 	if err := new(Tally).add(excess); err != nil && !s.isEarlier {
 		return survey{err: err}
 	}
@@ -158,7 +158,7 @@ func (e *expression) compileText(text string) error {
 	}
 	s, set, prefix := e.source, e.set, e.prefix
 	e.outline = outlines(func() Outline { return s.outline(set, prefix) })
-	if len(text)+classEffort(text) > promptCompile { // An index asks for it under a lock.
+	if len(text)+parseEffort(text) > promptCompile { // An index asks for it under a lock.
 		e.outline()
 	}
 	return nil

@@ -67,7 +67,7 @@ func (h *handle) effort() int {
 	if h.isList() {
 		return 0
 	}
-	steps := len(h.text) + classEffort(h.text)
+	steps := len(h.text) + parseEffort(h.text)
 	if h.isEarlier {
 		steps += wideClasses(h.text) * classSteps
 	}
@@ -115,7 +115,7 @@ func (t *Tally) NewMatcher(kind labels.MatchType, name, value string) (*labels.M
 	h := &handle{source: source{text: value}}
 	isList := h.isList()
 	if !isList {
-		t.compiled += len(value) + classEffort(value)
+		t.compiled += len(value) + parseEffort(value)
 	}
 	if !isList && (t.compiled > promptCompile || h.effort() > promptCompile) {
 		if err := h.survey().err; err != nil {

@@ -281,11 +281,12 @@ func runesSought(re *syntax.Regexp) (n int) {
 }
 
 func TestAWideClassIsNotSearchedToItsEnd(t *testing.T) {
-	for _, expr := range []string{"web-[^-]+-[^-]+", `a(.*)-\S+`, `a\W`, "a(?i)b[^/]*", "a[^a-z]|b[^-]x", "(?:a-|bc-)[^-]+", "[^-]+-web"} {
+	for _, expr := range []string{"web-[^-]+-[^-]+", `a(.*)-\S+`, `a\W`, "a(?i)b[^/]*", "a[^a-z]|b[^-]x", "(?:a-|bc-)[^-]+", "[^-]+-web", `(?i)a[^\0-]a`} {
 		re, err := parse(expr)
 		require.NoError(t, err)
 		require.True(t, hasWideClass(re), expr)
 		require.Less(t, runesSought(classPrinter{hasFoldedLiteral(re), map[string]bool{}}.withStandIns(re)), 1000, expr)
+		require.Less(t, runesFolded(t, expr), 1000, expr)
 	}
 }
 

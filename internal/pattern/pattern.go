@@ -99,12 +99,12 @@ func wideClasses(expr string) (n int) {
 	return n
 }
 
-// classEffort returns the steps that an expression's classes count as, beyond their text. It too goes by the text.
-func classEffort(expr string) int {
-	return (strings.Count(expr, `\p`)+strings.Count(expr, `\P`))*classSteps + foldEffort(expr)
+// parseEffort returns the steps that an expression's classes and deep groups count as, beyond their text. It too goes by the text.
+func parseEffort(expr string) int {
+	return (strings.Count(expr, `\p`)+strings.Count(expr, `\P`))*classSteps + foldEffort(expr) + nestingEffort(expr)
 }
 
-// foldEffort is the part of classEffort for ranges under (?i), of which the parser looks at every rune.
+// foldEffort is the part of parseEffort for ranges under (?i), of which the parser looks at every rune.
 func foldEffort(expr string) int {
 	if !hasFoldFlag(expr) {
 		return 0
@@ -200,7 +200,7 @@ func (t *Tally) Add(expr string) error {
 	if isList(expr) {
 		return nil
 	}
-	steps := classEffort(expr)
+	steps := parseEffort(expr)
 	if expands(expr) {
 		steps = max(steps, expressionOf(source{text: expr}).survey().excess)
 	}
@@ -209,7 +209,7 @@ func (t *Tally) Add(expr string) error {
 
 func (t *Tally) add(steps int) error {
 	if t.excess += steps; t.excess > MaxExcess {
-		return fault.Limit(`repetitions and classes would add more than %d steps to the regular expressions; use smaller counts in {}, or fewer classes like \pL`, MaxExcess)
+		return fault.Limit(`repetitions and classes would add more than %d steps to the regular expressions; use smaller counts in {}, fewer classes like \pL, or fewer groups in each other`, MaxExcess)
 	}
 	return nil
 }

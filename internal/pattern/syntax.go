@@ -80,7 +80,7 @@ func keepsCases(expr string) bool {
 	if !mayMixCases(expr) {
 		return true
 	}
-	if classEffort(expr) > promptCompile {
+	if parseEffort(expr) > promptCompile {
 		return false
 	}
 	theirs, err := parse(expr)
