@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -270,6 +271,11 @@ func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, e
 			return nil, fault.Invalid("the cursor is not one that a page gave")
 		}
 	}
+	// splitRepairs needs a series' streams in one page. An instant is divided in one way to its end, whatever the level is by then.
+	at.share.BySeries = m.Level() >= level.Repaired
+	if at.share.Count > 0 {
+		at.share.BySeries = strings.HasSuffix(r.FormValue("cursor"), bySeriesMark)
+	}
 	var enc *frame.Encoder
 	select {
 	case enc = <-s.encoders:
@@ -301,10 +307,14 @@ type span struct {
 	share        shardapi.Share
 }
 
-const cursorForm = "%d,%d,%d,%d"
+const cursorForm, bySeriesMark = "%d,%d,%d,%d", ",s"
 
 func (s span) cursor() string {
-	return fmt.Sprintf(cursorForm, s.start, s.width, s.share.First, s.share.Count)
+	cursor := fmt.Sprintf(cursorForm, s.start, s.width, s.share.First, s.share.Count)
+	if s.share.BySeries {
+		cursor += bySeriesMark
+	}
+	return cursor
 }
 
 func (s span) valid() bool {
@@ -328,7 +338,8 @@ func (s span) narrower() (span, bool) {
 // next returns what follows s, and as much of it times growth.
 func (s span) next(growth int64) span {
 	if first := s.share.First + s.share.Count; s.share.Count > 0 && first < shardapi.Shares {
-		s.share = shardapi.Share{First: first, Count: min(uint64(growth)*s.share.Count, shardapi.Shares-first)}
+		s.share.First = first
+		s.share.Count = min(uint64(growth)*s.share.Count, shardapi.Shares-first)
 		return s
 	}
 	return span{start: s.start + s.width, width: growth * min(s.width, -2*earliest/growth)}

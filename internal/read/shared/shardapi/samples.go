@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/sched"
@@ -30,10 +31,16 @@ type SamplesRequest struct {
 const Shares = 1 << 32
 
 // Share is the series whose hash is at least First and below First+Count. The zero value is all series.
-type Share struct{ First, Count uint64 }
+type Share struct {
+	First, Count uint64
+	BySeries     bool // a stream has the hash of its series; it needs level.Repaired
+}
 
 // Has reports whether a series is in the share.
 func (s Share) Has(lset labels.Labels) bool {
+	if s.BySeries && lset.Has(batch.StreamLabel) {
+		lset = labels.NewBuilder(lset).Del(batch.StreamLabel).Labels()
+	}
 	return s.Count == 0 || labels.StableHash(lset)%Shares-s.First < s.Count
 }
 
@@ -69,6 +76,7 @@ const (
 	samplesShareCount wire.Field = 8
 	samplesPin        wire.Field = 9 // repeated
 	samplesNotes      wire.Field = 120
+	samplesBySeries   wire.Field = 420
 )
 
 // Append encodes the request onto b.
@@ -82,6 +90,7 @@ func (r *SamplesRequest) Append(b []byte) []byte {
 	b = samplesShareFirst.AppendUint(b, r.Share.First)
 	b = r.Pins.append(b, samplesPin)
 	b = samplesNotes.AppendBool(b, r.Notes)
+	b = samplesBySeries.AppendBool(b, r.Share.BySeries)
 	return samplesShareCount.AppendUint(b, r.Share.Count)
 }
 
@@ -105,6 +114,8 @@ func (r *SamplesRequest) Decode(b []byte) error {
 			r.Pins = append(r.Pins, d.pin())
 		case samplesNotes:
 			r.Notes = d.Bool()
+		case samplesBySeries:
+			r.Share.BySeries = d.Bool()
 		case samplesMaxBytes:
 			r.MaxBytes = d.Varint()
 		case samplesShareFirst:
