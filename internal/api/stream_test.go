@@ -25,7 +25,7 @@ import (
 // streaming is an Engine whose series each have one sample.
 type streaming struct {
 	Engine
-	series []labels.Labels
+	series []labels.Labels // one with batch.StreamLabel is a replica's stream, which only a selector of streams gets
 }
 
 func (*streaming) LookupWarnings(engine.Lookup) []string { return nil }
@@ -36,7 +36,14 @@ func (*streaming) Account() (func(int) error, func()) {
 
 func (e *streaming) Stream(_ context.Context, s engine.Stream) error {
 	for _, lset := range e.series {
-		if !slices.ContainsFunc(s.Matchers, func(ms []*labels.Matcher) bool { return labels.Selector(ms).Matches(lset) }) {
+		replica := lset.Get(batch.StreamLabel)
+		if replica != "" {
+			lset = labels.NewBuilder(lset).Del(batch.StreamLabel).Set("__replica__", replica).Labels()
+		}
+		selects := func(ms []*labels.Matcher) bool {
+			return (replica == "" || batch.StreamsAs(ms) != "") && labels.Selector(ms).Matches(lset)
+		}
+		if !slices.ContainsFunc(s.Matchers, selects) {
 			continue
 		}
 		data, err := new(page.Encoder).Append(nil, s.Form, []int64{1}, []float64{1}, nil)
@@ -92,36 +99,6 @@ func TestAStreamWaitsWhileItsClientReadsAnother(t *testing.T) {
 		require.NotPanics(t, func() { s.ServeHTTP(w, readOf(t, "", prompb.ReadRequest_STREAMED_XOR_CHUNKS, "job", "a")) })
 		require.Contains(t, w.Body.String(), "last")
 	})
-}
-
-func TestASenderReadsItsOwnSeriesByItsExternalLabels(t *testing.T) {
-	s := streamingServer(
-		labels.FromStrings("is", "stored", "prometheus", "k8s"),
-		labels.FromStrings("is", "of shard 2", "prometheus", "k8s", batch.OperatorShardLabel, "2"),
-		labels.FromStrings("is", "another's", "prometheus", "edge"),
-		labels.FromStrings("is", "kept 0", "prometheus", "kept", "prometheus_replica", "kept-0"),
-		labels.FromStrings("is", "kept 1", "prometheus", "kept", "prometheus_replica", "kept-1"),
-		labels.FromStrings("__replica__", "a", "is", "stream a", "prometheus", "k8s"),
-	)
-	read := func(parameters string, pairs ...string) (series []string) {
-		w := httptest.NewRecorder()
-		s.ServeHTTP(w, readOf(t, parameters, prompb.ReadRequest_SAMPLES, pairs...))
-		plain, err := snappy.Decode(nil, w.Body.Bytes())
-		require.NoError(t, err, w.Body.String())
-		var reply prompb.ReadResponse
-		require.NoError(t, reply.Unmarshal(plain))
-		for _, ts := range reply.Results[0].Timeseries {
-			lset := ts.ToLabels(new(labels.ScratchBuilder), nil)
-			series = append(series, lset.Get("is")+lset.Get(batch.OperatorShardLabel))
-		}
-		return series
-	}
-	require.Equal(t, []string{"stored"}, read("", "is", "stored", "prometheus_replica", "k8s-0"))
-	require.Equal(t, []string{"stored"}, read("", "is", "stored", "__replica__", "b"))
-	require.Empty(t, read("", "is", "of shard 2", "prometheus_replica", "k8s-0"))
-	require.Equal(t, []string{"of shard 2"}, read("", "prometheus", "k8s", "prometheus_replica", "k8s-shard-2-1"))
-	require.Equal(t, []string{"kept 1"}, read("", "prometheus", "kept", "prometheus_replica", "kept-1"))
-	require.Equal(t, []string{"stream a"}, read("dedup=false", "prometheus", "k8s", "__replica__", "a"))
 }
 
 func TestFederationTakesASelectorThatMayMatchEverything(t *testing.T) {

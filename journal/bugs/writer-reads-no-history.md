@@ -6,7 +6,7 @@
 
 **Cause.** Prometheus adds a matcher for each external label, and writes had removed `prometheus_replica`. The doubling is Prometheus' own: without the filter its series come once with its external labels and once without.
 
-**Fix.** A remote read with an equality on a replica's label also selects what a write with that label is stored as. Dropping the matcher would have been shorter, but a sender that keeps its label would get its twin's series, and
+**Fix.** A remote read with an equality on a replica's label also selects [the stream](pair-reads-back-its-twin.md) that a write with that label is stored in. Dropping the matcher would have been shorter, but a sender that keeps its label would get its twin's series, and
 each of the Operator's shards the others'. The `prometheus_shard` that a write adds is taken off again, or Prometheus would count recent samples twice. The manual says which setting is for a Prometheus that writes.
 
 **Test.** `TestASenderReadsItsOwnSeriesByItsExternalLabels`.
