@@ -38,10 +38,13 @@ func (s *sender) step(i int) (all []promql.Series) {
 	return all
 }
 
+// startSender returns once the first step is acknowledged.
 func startSender(c rig.Client) *sender {
 	var stopped atomic.Bool
 	var running sync.WaitGroup
 	s := &sender{start: rig.Now(minute) - 48*hour}
+	c.Write(s.step(0)...)
+	s.ackedAt = append(s.ackedAt, time.Now())
 	running.Go(func() {
 		for ; !stopped.Load(); time.Sleep(50 * time.Millisecond) {
 			if c.TryWrite(s.step(len(s.ackedAt))...).Code == http.StatusNoContent {

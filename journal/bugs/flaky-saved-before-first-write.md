@@ -1,0 +1,7 @@
+# A test of the bucket looked for segments before its first write
+
+**Found by** a run of the full suite at a load of 150. `TestAllThatWasReportedAsSavedSurvivesTheCluster` found no segment in the bucket.
+
+**Cause,** by reading. The test started its sender in the background, and waited until the bucket had all that was acknowledged by then. That can be nothing. The log of the failure does not say when the first write was acknowledged.
+
+**Fix.** The sender's first step is acknowledged before the wait begins. The checks, the faults and the limits are as before.
