@@ -54,7 +54,7 @@ func (c *claimant) guessVersionsEnd(slot uint32, began int64) batch.Cause {
 	overdue := max(last, began) + exportInterval(times)*3/2
 	switch {
 	case times[0] > c.t+longestExport:
-		c.guessOwnEnd(slot)
+		return c.guessOwnEnd(slot)
 	case last >= c.t:
 	case last < began:
 		return c.guessEndAtFirstExport(slot, last, began, min(c.t, overdue))
@@ -87,15 +87,20 @@ func (c *claimant) sharedExport(t int64) bool {
 }
 
 // guessOwnEnd ends the claim's series at the first sample of another version, if it has been silent since that one's process began.
-func (c *claimant) guessOwnEnd(successor uint32) {
-	own, isLive := c.sh.Find(segment.KeyOf(c.claim.Labels))
-	if !isLive || !c.writers.Has(successor) {
-		return
+// It returns batch.Taken if that process began after the claim's point, whose series may be on other shards.
+func (c *claimant) guessOwnEnd(successor uint32) batch.Cause {
+	if !c.writers.Has(successor) { // Only a point's lead has them.
+		return batch.Found
 	}
 	began, first, found := c.writers.bySlot[successor].FirstAfter(c.t)
-	if found && len(c.timesOf(own, began, first+lookback)) == 0 {
+	if !found {
+		return batch.Found
+	}
+	own, isLive := c.sh.Find(segment.KeyOf(c.claim.Labels))
+	if isLive && len(c.timesOf(own, began, first+lookback)) == 0 {
 		c.guessEnd(own, first)
 	}
+	return batch.Taken
 }
 
 // firstExport returns the time of the first sample in [mint, maxt] of the claim's series, or else maxt.

@@ -27,6 +27,7 @@ type followUp struct {
 	resumed   []item   // ups that follow a gap, with their labels
 	overtaken []overtaken
 	parted    []newVersion
+	late      []latePoint
 	succeeded []succeeded
 
 	copies []item
@@ -51,6 +52,7 @@ func (f *followUp) plan(a *appender, scrapes *scrapeFinder) {
 	f.lacksInfo = scrapes.lacksInfo
 	found := a.req.Findings()
 	f.parted = a.newVersions(found.Parted)
+	f.late = a.latePoints(found.Parted)
 	for _, token := range found.Resumed {
 		if it := a.items[token]; it.mayHaveOtherUps() {
 			it.lset = a.labeller.of(&it)
@@ -78,6 +80,9 @@ func (f *followUp) run(ctx context.Context) error {
 		f.ends = append(f.ends, ends...)
 	}
 	if err := f.endParted(ctx, stored); err != nil {
+		return err
+	}
+	if err := f.endLate(ctx, stored); err != nil {
 		return err
 	}
 	if err := f.endOvertaken(ctx, stored); err != nil {

@@ -2,11 +2,13 @@ package otlp
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/batch"
 )
@@ -33,9 +35,6 @@ func (f *followUp) endParted(ctx context.Context, stored *scrapeFinder) error {
 	type process struct {
 		metric, job, instance string
 		began                 int64
-	}
-	withoutVersion := func(lset labels.Labels) string {
-		return string(lset.BytesWithoutLabels(nil, batch.ScopeSchemaLabel, batch.ScopeVersionLabel)) // in order of name
 	}
 	processes := map[process][]newVersion{}
 	for _, v := range f.parted {
@@ -68,4 +67,87 @@ func (f *followUp) endParted(ctx context.Context, stored *scrapeFinder) error {
 		}
 	}
 	return nil
+}
+
+func withoutVersion(lset labels.Labels) string {
+	return string(lset.BytesWithoutLabels(nil, batch.ScopeSchemaLabel, batch.ScopeVersionLabel)) // in order of name
+}
+
+// latePoint is a point at t that another version may have overtaken. Only a shard that has that one's lead can tell.
+type latePoint struct {
+	lead   labels.Labels
+	series []labels.Labels // all of the point's
+	t      int64
+}
+
+func (a *appender) latePoints(tokens []uint32) (all []latePoint) {
+	if len(tokens) == 0 {
+		return nil
+	}
+	byLead := map[uint32]int{}
+	for _, token := range tokens {
+		it := &a.items[token]
+		if _, isKnown := byLead[token]; !isKnown && it.point.lead == token && !a.req.IsApart(token) {
+			byLead[token] = len(all)
+			all = append(all, latePoint{lead: a.labeller.of(it), t: it.t})
+		}
+	}
+	for token := range a.items {
+		if it := &a.items[token]; it.point != nil && !it.point.rejected {
+			if i, isLate := byLead[it.point.lead]; isLate {
+				all[i].series = append(all[i].series, a.labeller.of(it))
+			}
+		}
+	}
+	return all
+}
+
+// endLate ends all series of each point that is its version's last, where the next version first exported.
+func (f *followUp) endLate(ctx context.Context, stored *scrapeFinder) error {
+	type export struct {
+		metric, job, instance string
+		t                     int64
+	}
+	exports := map[export][]latePoint{}
+	for _, p := range f.late {
+		key := export{p.lead.Get(model.MetricNameLabel), p.lead.Get(model.JobLabel), p.lead.Get(model.InstanceLabel), p.t}
+		exports[key] = append(exports[key], p)
+	}
+	for key, points := range exports {
+		all, err := stored.read(ctx, key.metric, key.t, targetLabels(key.job, key.instance)...)
+		if err != nil {
+			return err
+		}
+		versions := map[string]promql.Matrix{}
+		for _, series := range all {
+			name := withoutVersion(series.Metric)
+			versions[name] = append(versions[name], series)
+		}
+		for _, p := range points {
+			if end, ends := p.end(versions[withoutVersion(p.lead)]); ends {
+				for _, lset := range p.series {
+					f.ends = append(f.ends, seriesEnd{lset: lset, t: end})
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// end takes the lead's series in each version. It returns the first sample of those that have begun since, unless the point's own goes on.
+func (p latePoint) end(versions promql.Matrix) (first int64, ends bool) {
+	first = math.MaxInt64
+	for _, series := range versions {
+		times := timesOf(series)
+		switch {
+		case len(times) == 0:
+		case labels.Equal(series.Metric, p.lead):
+			if times[len(times)-1] > p.t {
+				return 0, false
+			}
+		case times[0] > p.t:
+			first = min(first, times[0])
+		}
+	}
+	return first, first < math.MaxInt64
 }

@@ -130,7 +130,7 @@ type Findings struct {
 	Resumed []uint32
 	// Beside have a live series of another scope version.
 	Beside []uint32
-	// Parted are those of Beside whose other version is on another shard, which may have ended it too late.
+	// Parted are those of Beside whose other version is on another shard, which may have ended it too late, or has overtaken them.
 	Parted []uint32
 	// Overtaken have later samples under the labels that an earlier release gave them.
 	Overtaken map[uint32]labels.Labels
