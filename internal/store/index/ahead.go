@@ -48,7 +48,11 @@ func (m *Metric) holdIfNearlyBuilt(src Source, keys []Key, ts *Trials) bool {
 	ts.Hold(t.item)
 	for _, key := range keys {
 		rows, patterns := len(t.rows), t.count()
-		if c := t.find(key); c != nil {
+		c := t.find(key)
+		if !ts.mayExtend(c) {
+			continue
+		}
+		if c != nil {
 			if c.refusedAt > 0 {
 				continue
 			}

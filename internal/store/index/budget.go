@@ -124,6 +124,9 @@ func (t *table) find(key Key) *column {
 // It needs mu.
 func (m *Metric) growColumn(t *table, key Key, src Source, ts *Trials) (_ *column, more bool) {
 	c := t.find(key)
+	if !ts.mayExtend(c) {
+		return nil, false
+	}
 	if c == nil {
 		c = m.addColumn(t, key)
 	}
@@ -140,11 +143,20 @@ func (m *Metric) growColumn(t *table, key Key, src Source, ts *Trials) (_ *colum
 	if t.budget.Room() < 0 {
 		t.dropColumn(c)
 		m.addColumn(t, key).refusedAt = c.bytes()
+		if ts != nil {
+			ts.wasRefused = true
+		}
 		return nil, false
 	}
 	ts.Hold(t.item)
 	ts.Hold(c.item)
 	return c, !c.isWhole(t)
+}
+
+// mayExtend takes a column or nil. A read that has been refused one builds no other, and only keeps whole ones up to date.
+// Each refusal frees room, so its shards would otherwise take that from each other in turn.
+func (ts *Trials) mayExtend(c *column) bool {
+	return ts == nil || !ts.wasRefused || (c != nil && c.wasWhole)
 }
 
 // Hold keeps an item from being dropped until Release.

@@ -72,3 +72,32 @@ func TestAColumnThatHasNoRoomIsTriedAgainOnlyOnceThereIsMore(t *testing.T) {
 	other.Close()
 	require.Equal(t, pods, list())
 }
+
+// The room that comes free is that of another shard's column, which has just been refused too.
+func TestAReadThatWasRefusedAColumnBuildsNoOther(t *testing.T) {
+	const pods, room = 5 * stepRows, 4 << 20
+	var m Metric
+	src := &countingSource{model: &model{budget: kept.New(nil, room)}}
+	for pod := range pods {
+		m.Add(src.add(pod, labels.FromStrings("pod", fmt.Sprint(pod))))
+	}
+	other := src.budget.Add(nil)
+	other.Hold()
+	other.Resize(room - 40*pods)
+
+	ts := Trials{Reading: func(f func()) { f() }}
+	defer ts.Release()
+	attempt := func() {
+		m.Distinct(Key{Label: "pod"}, nil, src, &ts, func(string, head.StripID, lane.Mask) bool { return true })
+		ts.Run(func() bool { return false })
+	}
+	for try := 0; src.sets == 0; try++ {
+		require.Less(t, try, maxBuilt)
+		attempt()
+	}
+	other.Close()
+	src.sets = 0
+	attempt()
+	require.Zero(t, src.sets)
+	require.True(t, ts.IsCramped())
+}

@@ -33,9 +33,10 @@ type Trials struct {
 	builds []func()
 	built  int // attempts that were given up for those
 
-	held    []*kept.Item
-	cramped bool
-	isVoid  bool // the attempt has found that it is cramped
+	held       []*kept.Item
+	cramped    bool
+	isVoid     bool // the attempt has found that it is cramped
+	wasRefused bool // see mayExtend
 
 	budget   int64
 	lenient  bool

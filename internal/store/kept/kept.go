@@ -106,8 +106,9 @@ func (b *Budget) trim() {
 		if it.holds > 0 || it.isUsed.Swap(false) {
 			continue
 		}
+		drop := it.drop
 		b.mu.Unlock()
-		it.drop()
+		drop()
 		b.mu.Lock()
 	}
 }
@@ -133,6 +134,7 @@ func (it *Item) Close() {
 	it.change(func() {
 		it.budget.items.Remove(it.place)
 		it.place = nil
+		it.drop = nil // A read may still hold the item, and this points to all its memory.
 		it.bytes = 0
 	})
 }

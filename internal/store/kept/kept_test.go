@@ -1,7 +1,9 @@
 package kept
 
 import (
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,3 +73,15 @@ func TestItemsAreNotHeldAgainstSeriesAndGiveWayToThem(t *testing.T) {
 	process.Collected(total/4*3 + b.Used())
 	require.EqualValues(t, total/32, b.Used())
 }
+
+func TestAClosedItemKeepsNothingInMemory(t *testing.T) {
+	index := new([1 << 10]byte)
+	left := weak.Make(index)
+	item := New(nil, 1<<20).Add(dropperOf(index))
+	item.Close()
+	runtime.GC()
+	require.Nil(t, left.Value())
+	runtime.KeepAlive(item)
+}
+
+func dropperOf(index *[1 << 10]byte) func() { return func() { clear(index[:]) } }
