@@ -70,8 +70,9 @@ func (p classPrinter) standIn(ranges []rune) *syntax.Regexp {
 	}
 	if p.isCaseless[text] {
 		narrow.Rune = []rune{'0', '1'}
-		if listsFew := strings.HasPrefix(text, "[^") && runesIn(ranges) >= unicode.MaxRune-maxSet; !listsFew {
-			// To fold it again would change nothing, and take milliseconds.
+		lacking := unicode.MaxRune + 1 - runesIn(ranges)
+		isQuickToFold := lacking == 0 || (lacking <= maxSet+1 && strings.HasPrefix(text, "[^"))
+		if !isQuickToFold { // To fold it again would change nothing, and take milliseconds.
 			text = "(?-i:" + text + ")"
 		}
 	}
