@@ -27,7 +27,7 @@ A rule's result for a time depends only on the stored samples, and not on when i
 | give each reader of a default group that offset too | Not built. One group's edit would move the clock of others, through any chain, and each such move skips or repeats 15 s of their alerts. A reader of a slow group would always be late. |
 | **a reader keeps its times, and waits until its sources have stored the samples up to its query's time** | No format changes, and no group's times. Its firings have Prometheus' own times, to the millisecond. It waits only when a result is due. |
 
-Readers had 2 s of slack, so that groups on time never waited for each other. That slack [paged falsely](bugs/stalled-recording-pages-falsely.md) when the source was held up. It is left only where rules of different groups read each other in a loop.
+Readers had 2 s of slack, so that groups on time never waited for each other. That slack [paged falsely](bugs/stalled-recording-pages-falsely.md) when the source was held up. It is left only where rules of different groups read each other in a loop, [at short intervals](bugs/loop-slack-resolves-alerts.md).
 
 **A wrong guess.** A new group's first result came 15 s after its load, which seemed harmless. But `rules list` showed nothing for that long, and a tester's script that counts from the first page could no longer run.
 The alerts of a new group now begin that much earlier, as those of a recording group do.
@@ -42,7 +42,7 @@ In Prometheus, a reader never sees the last minute of a group with `query_offset
 | end the selectors early | This was the old way. It cannot tell a sender's series from a rule's, or two rules' from each other. It is [the last resort](bugs/large-view-is-approximated.md) now. |
 | **hide the samples by a view, which knows them by their times** | Exact. It takes one query for each time, and the raw samples of that one metric. A rule that is on time needs none. |
 
-A recording rule that reads such a group first stores what Prometheus would. A recorded sample must end as the query's answer, so the repair then replaces it.
+A recording rule that reads such a group first stores [what is due when it runs](bugs/hidden-source-gets-no-repair.md). A recorded sample must end as the query's answer, so the repair then replaces it.
 An alert with a window over that rule can therefore differ from Prometheus', and the generator makes no such rule.
 
 ## Results that cannot be stored

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/repair"
+	"harborline.example/tidemark/internal/rules/ruler"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
@@ -182,7 +183,7 @@ func (w *shardWatch) result() repair.Changes {
 	return w.changes
 }
 
-func (c ruleRepairs) Streams(ctx context.Context, owner string, selector []*labels.Matcher, in repair.Stretch) ([]repair.Stream, error) {
+func (c ruleRepairs) Streams(ctx context.Context, owner string, selector []*labels.Matcher, in repair.Stretch, alone bool) ([]repair.Stream, error) {
 	stored, err := tenant.ID(owner).Select(selector)
 	if err != nil {
 		return nil, err
@@ -193,11 +194,16 @@ func (c ruleRepairs) Streams(ctx context.Context, owner string, selector []*labe
 		return nil, err
 	}
 	req := shardapi.SamplesRequest{Class: sched.Fresh, Matchers: append(stored, batch.EveryStream()), Start: in.From, End: in.To, MaxBytes: c.maxBytes}
+	inAll := 2 * c.maxBytes // MaxBytes bounds each node, but not their sum.
+	if alone {
+		inAll *= ruler.ConcurrentRepairs
+		req.MaxBytes = inAll // One node may have all of a metric's series.
+	}
 	var charged int64
 	raw, err := c.shards.Samples(ctx, req, func(bytes int) error {
 		charged += int64(bytes)
-		if charged > 2*c.maxBytes { // MaxBytes bounds each node, but not their sum.
-			return fault.Limit("the stored results take more than %d MiB", c.maxBytes>>20)
+		if charged > inAll {
+			return fault.Limit("the stored results take more than %d MiB", inAll>>20)
 		}
 		return nil
 	})

@@ -1,6 +1,12 @@
 package repair
 
-import "harborline.example/tidemark/internal/rules/ruleset"
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
 
 // A Loop says whether a selector of a rule can match that rule's own results, directly or through other recording rules.
 type Loop int
@@ -11,7 +17,8 @@ const (
 	// OrderedLoop lies within one group, and reads only its earlier results, as `(total or vector(0)) + 1` does. Each of its times
 	// is stored before the next is evaluated.
 	OrderedLoop
-	// TangledLoop passes through another group, or may read its later results. No order is known in which its repair would end.
+	// TangledLoop passes through another group, may read its later results, or cannot tell its own results from an earlier rule's.
+	// No order is known in which its repair would end.
 	TangledLoop
 )
 
@@ -34,7 +41,7 @@ func (u *Unit) loopOf(own *ruleset.Rule, tenant ruleset.Index) (loop Loop) {
 		for _, w := range queue[i].rule.Windows() {
 			for _, source := range u.recorders(w, tenant) {
 				next := reached{source, queue[i].by}
-				if source.Group != own.Group || w.End > 0 || w.Pinned {
+				if source.Group != own.Group || w.End > 0 || w.Pinned || u.mixesTwins(queue[i].rule, w) {
 					next.by = TangledLoop
 				}
 				if source == own {
@@ -47,6 +54,24 @@ func (u *Unit) loopOf(own *ruleset.Rule, tenant ruleset.Index) (loop Loop) {
 		}
 	}
 	return loop
+}
+
+// mixesTwins reports whether a window reads an earlier and a later rule that no fixed label tells apart. A repair could not hide
+// the later one's result of that very time, so a running total would count it twice.
+func (u *Unit) mixesTwins(r *ruleset.Rule, w ruleset.Window) bool {
+	earlier, later := u.sources(r, w)
+	return slices.ContainsFunc(earlier, func(a *ruleset.Rule) bool {
+		return slices.ContainsFunc(later, func(b *ruleset.Rule) bool { return mayShareSeries(a, b) })
+	})
+}
+
+func mayShareSeries(a, b *ruleset.Rule) bool {
+	mayShare := a.Name == b.Name
+	a.Labels.Range(func(l labels.Label) {
+		other := b.Labels.Get(l.Name)
+		mayShare = mayShare && (l.Value == "" || other == "" || other == l.Value)
+	})
+	return mayShare
 }
 
 // recorders returns the recording rules whose series a window may read.

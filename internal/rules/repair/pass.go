@@ -31,6 +31,7 @@ type Pass struct {
 	Stored    int64   // the time up to which the unit has stored its results, by any text
 	MaxSteps  int
 	InOrder   bool   // The unit is an OrderedLoop, so the pass ends with the first time that it revises.
+	Alone     bool   // No other pass runs meanwhile, so it may read as much as all could.
 	Cursor    []byte // the State's
 
 	// Latest is the unit's last stored result. Only the series' hashes count.
@@ -151,7 +152,7 @@ func (p Pass) evaluate(ctx context.Context, span schedule.Span) (*results, error
 
 // read returns what is stored at the unit's times, of the series that it may have written.
 func (p Pass) read(ctx context.Context, selector []*labels.Matcher, in Stretch) (seriesByHash, error) {
-	streams, err := p.Cluster.Streams(ctx, p.tenant(), selector, in)
+	streams, err := p.Cluster.Streams(ctx, p.tenant(), selector, in, p.Alone)
 	stored := seriesByHash{}
 	for _, s := range streams {
 		if p.Unit.mayOwn(s.Metric) {

@@ -28,7 +28,8 @@ type Cluster interface {
 	// Look returns the Changes of each watch.
 	Look(ctx context.Context, tenant string, watches []Watch) []Changes
 	// Streams returns the samples in a stretch that have no replica's name, and their revisions. Stale markers are included.
-	Streams(ctx context.Context, tenant string, selector []*labels.Matcher, in Stretch) ([]Stream, error)
+	// A pass that runs alone may read more.
+	Streams(ctx context.Context, tenant string, selector []*labels.Matcher, in Stretch, alone bool) ([]Stream, error)
 	// Reviser returns a function that stores revisions. It stores nothing in series that are deleted after Reviser has returned.
 	// Its errors are those of an eval.Writer.
 	Reviser(tenant string) func(context.Context, []Stream) error

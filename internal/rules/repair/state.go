@@ -10,7 +10,9 @@ const maxEras, maxDue, maxBarred = 256, 64, 1024
 
 // State is what a Unit's next owner needs to go on repairing it. Its methods return a changed copy, since saved states are shared.
 type State struct {
-	Cursor []byte `json:"cursor,omitempty"`
+	// InOrder says that the unit was an OrderedLoop when times last fell due. Its readers wait for those.
+	InOrder bool   `json:"in_order,omitempty"`
+	Cursor  []byte `json:"cursor,omitempty"`
 	// Eras says which text has evaluated which times. The oldest comes first, and no earlier time is repaired.
 	Eras []Era `json:"eras,omitempty"`
 	// DueHull holds the times that may have missed a sample. NotDue is the gaps between those. An owner that runs 0.6.0 drops it,
@@ -103,8 +105,8 @@ func (s State) withRefused(refused Stretches) State {
 	return s
 }
 
-// owing makes some times due.
-func (s State) owing(times Stretch) State {
+// Owing makes some times due.
+func (s State) Owing(times Stretch) State {
 	s.GivenUp = s.GivenUp.With(s.Barred.Within(times).Hull())
 	return s.withDue(s.Due().With(times))
 }
@@ -153,5 +155,5 @@ func (s State) First(times Stretches) (first Stretch, text uint64, ok bool) {
 // After takes in the outcome of a pass. late is what looks have made due since that pass began, which it may have missed.
 func (s State) After(o Outcome, late Stretch) State {
 	s = s.Bar(o.Expired).Done(o.Done)
-	return s.owing(o.Also).owing(late).Refusing(o.Refused, o.Refusal)
+	return s.Owing(o.Also).Owing(late).Refusing(o.Refused, o.Refusal)
 }

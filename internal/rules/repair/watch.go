@@ -114,5 +114,5 @@ func (s State) Noting(l Look, c Changes, evaluated int64) (_ State, late Stretch
 	if late.IsEmpty() {
 		return s, Stretch{}, len(removed) > 0
 	}
-	return s.owing(late), late, true
+	return s.Owing(late), late, true
 }

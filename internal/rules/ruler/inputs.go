@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
@@ -16,6 +17,8 @@ const (
 	// loopSlack is how far rules of different groups that read each other may be apart, in milliseconds. If they took strict
 	// turns, each would wait for the news of the other's result, and short intervals would fall behind.
 	loopSlack = 2000
+	// strictInterval is the interval from which either of two such rules leaves time for strict turns.
+	strictInterval = 10_000
 	// maxUpstream is the most selectors that are followed from a rule through those that it reads.
 	maxUpstream = 256
 )
@@ -62,10 +65,13 @@ func (a inputLimits) and(b inputLimits) inputLimits {
 
 // A reader is all that the limits of its inputs take from a rule.
 type reader struct {
-	group *ruleset.Group
+	group         *ruleset.Group
+	visibleOffset int64
 	// mayGoAhead says that it stops waiting for the rules that an outage holds up.
 	mayGoAhead bool
 	loops      bool // as ruleset.Index.Loops says
+	// isRepairedInOrder says that it is part of such a loop itself, and so waits for no repair.
+	isRepairedInOrder bool
 }
 
 // prefixLimits has the limits of each prefix of the lists that inputs share. They hold for a whole round: when a rule's
@@ -79,7 +85,9 @@ type sharedList struct {
 }
 
 func (r *round) readinessOf(rule *ruleset.Rule, inputs []ruleset.Input, due int64) readiness {
-	who := reader{group: rule.Group, mayGoAhead: rule.Alerting, loops: hasForeign(inputs) && r.index().Loops(rule)}
+	who := reader{group: rule.Group, visibleOffset: rule.VisibleOffset(), mayGoAhead: rule.Alerting}
+	who.isRepairedInOrder = r.next.Rules[rule.ID].Repair.InOrder
+	who.loops = hasForeign(inputs) && r.index().Loops(rule)
 	limits := r.limitsOfInputs(rule, who, inputs)
 	if limits.allowed > limits.stored && !r.canGoAhead(rule) {
 		who.mayGoAhead = false
@@ -131,12 +139,31 @@ func (r *round) limitsOfSource(who reader, source *ruleset.Rule, kind ruleset.In
 	if !ok || (kind == ruleset.Reader && state.Stalled) { // A reader's view of one result is not worth a second stalled rule.
 		return noInputLimits()
 	}
-	return r.limitsOfState(who, source, state, done, kind)
+	limits := r.limitsOfState(who, source, state, done, kind)
+	if kind != ruleset.Reader && !who.isRepairedInOrder {
+		limits = limits.and(r.limitsOfRepair(who, source, state, kind))
+	}
+	return limits
+}
+
+// limitsOfRepair keeps a reader before the times of a loop that are being repaired, for at most eval.AlertsWait. See announceLoop.
+func (r *round) limitsOfRepair(who reader, source *ruleset.Rule, state RuleState, kind ruleset.InputKind) inputLimits {
+	limits := noInputLimits()
+	if !state.Repair.InOrder || r.uptime.Down(r.now) {
+		return limits
+	}
+	if due := state.Repair.Due(); len(due) > 0 {
+		done := max(due[0].From-1+source.Group.Offset, r.now-eval.AlertsWait)
+		limits.stored = kind.Allows(who.group, who.visibleOffset, source.Group, done)
+		limits.allowed = limits.stored
+		limits.foreign = limits.stored
+	}
+	return limits
 }
 
 func (r *round) limitsOfState(who reader, source *ruleset.Rule, state RuleState, done int64, kind ruleset.InputKind) inputLimits {
 	allows := func(done int64) int64 {
-		return kind.Allows(who.group, source.Group, done) + r.slackOf(who, source, kind)
+		return kind.Allows(who.group, who.visibleOffset, source.Group, done) + r.slackOf(who, source, kind)
 	}
 	limits := noInputLimits()
 	limits.stored = allows(done)
@@ -171,6 +198,9 @@ func (r *round) slackOf(who reader, source *ruleset.Rule, kind ruleset.InputKind
 	case kind != ruleset.Foreign:
 		return 0
 	case who.loops && r.index().Loops(source):
+		if max(who.group.Grid.Interval, source.Group.Grid.Interval) >= strictInterval {
+			return 1
+		}
 		return loopSlack
 	case r.involvesReplaced(who, source):
 		return 1

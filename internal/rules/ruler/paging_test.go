@@ -322,3 +322,41 @@ func TestTheCalmBetweenTwoOutagesProlongsNoWait(t *testing.T) {
 		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("n").Done), 11*time.Second)
 	})
 }
+
+func TestARecordingOfALongerOffsetComesToEqualItsExpression(t *testing.T) {
+	for _, offset := range []string{"8s", "15s", "22s", "70s"} {
+		t.Run(offset, func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				g.loadAsWritten(`groups:
+- {name: source, interval: 10s, query_offset: ` + offset + `, rules: [{record: first, expr: vector(time())}]}
+- {name: reader, interval: 7s, rules: [{record: age, expr: time() - first}]}`)
+				time.Sleep(2 * time.Minute)
+				g.inflict(faults{refused: "time() - first"}, 90*time.Second)
+				g.heal(4 * time.Minute)
+				ages := g.samples("age{}")
+				require.Greater(t, len(ages), 55)
+				for _, p := range ages[:45] {
+					require.Less(t, p.F, 10.0, "the source has a sample every 10 s")
+				}
+				if offset == "8s" || offset == "15s" {
+					g.locked(func() { require.Empty(t, g.revisions, "all is due when the rule runs") })
+				}
+			})
+		})
+	}
+}
+
+// By their names, some readers' times lie just after the source's.
+func TestAlertsInALoopWithARuleThatCountsAlertsMissNoneOfItsSamples(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		file := `groups: [{name: source, interval: 30s, rules: [{record: n, expr: count(ALERTS) or vector(0)}]}`
+		for i := range 12 {
+			file += fmt.Sprintf(`, {name: r%d, interval: 3s, rules: [{alert: On, expr: "last_over_time(n[30s])", labels: {i: "%[1]d"}}]}`, i)
+		}
+		g.loadAsWritten(file + "]")
+		time.Sleep(2 * time.Minute)
+		require.NotEmpty(t, g.notices("On"))
+		require.False(t, g.hasResolved("On"))
+		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("On").Done), 22*time.Second)
+	})
+}

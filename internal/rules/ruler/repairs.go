@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/repair"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// concurrentRepairs is how many passes a gateway makes at a time.
-	concurrentRepairs = 4
+	// ConcurrentRepairs is how many passes a gateway makes at a time.
+	ConcurrentRepairs = 4
 	// A pass has about passPoints samples, and at most passSteps times.
 	passPoints, passSteps = 100_000, 1440
 	// jobTime is how long a job goes on beginning passes before its worker takes their outcomes.
@@ -119,6 +120,9 @@ func (r *round) outcomeOf(p *repairPass, w *watching) (_ repair.Outcome, ok bool
 	case p.Steps() > 1: // It may be too large.
 		w.maxSteps = p.Steps() / 2
 		return outcome, false
+	case !p.Alone && fault.KindOf(p.err) == fault.KindLimit:
+		w.isLarge = true
+		return outcome, false
 	default:
 		outcome = p.Refuse(p.err)
 	}
@@ -137,6 +141,9 @@ func (r *round) planRepairs() (passes []*repairPass) {
 		u := r.unitHeldBy(rule)
 		isInUse[rule.Group] = true
 		holders[rule.ID] = u != nil
+		if u != nil {
+			r.announceLoop(u, r.repairs.watchingOf(rule.ID))
+		}
 		if u == nil || r.repairs.job != nil {
 			continue
 		}
@@ -149,6 +156,23 @@ func (r *round) planRepairs() (passes []*repairPass) {
 	// The oldest come first, so that a job which runs out of time leaves no rule out for good.
 	slices.SortStableFunc(passes, func(a, b *repairPass) int { return cmp.Compare(a.Times.From, b.Times.From) })
 	return slices.DeleteFunc(passes, r.isAheadOfLoop)
+}
+
+// announceLoop tells the readers of a loop to wait for its repair, which begins only once they can have heard. Until that is done,
+// a running total falls where its repaired results meet the others, and `rate` would take that for a reset.
+func (r *round) announceLoop(u *repair.Unit, w *watching) {
+	state := r.next.Rules[u.Rules[0].ID]
+	wasAwaited := w.isAwaited
+	w.isAwaited = !state.Repair.DueHull.IsEmpty() && r.loopOf(u, w) == repair.OrderedLoop
+	if state.Repair.DueHull.IsEmpty() {
+		return
+	}
+	if w.isAwaited && !wasAwaited {
+		w.notBefore = max(w.notBefore, r.now+2*syncEvery.Milliseconds())
+	}
+	r.changed = r.changed || state.Repair.InOrder != w.isAwaited
+	state.Repair.InOrder = w.isAwaited
+	r.next.Rules[u.Rules[0].ID] = state
 }
 
 // isAheadOfLoop reports whether a pass of a loop would read a result that is due itself, and so be outdated at once.
@@ -240,6 +264,7 @@ func (r *round) newPass(current, u *repair.Unit, times repair.Stretch, w *watchi
 	p := &repairPass{id: current.Rules[0].ID}
 	p.Pass = repair.Pass{Cluster: r.cfg.Repairs, Evaluator: r.cfg.Evaluator, Unit: u, Times: times, Stored: stored, InOrder: inOrder, Tenant: r.index()}
 	p.Timetable = r.next.Rules[p.id].Repair.Timetable(u, func(text uint64) *repair.Unit { return r.earlierUnit(p.id, text) })
+	p.Alone = w.isLarge
 	p.Cursor = r.next.Rules[p.id].Repair.Cursor
 	p.Latest.Series = eval.SeriesSet{}
 	series := 0
@@ -277,12 +302,16 @@ func (w *worker) startRepairs(ctx context.Context, g *ruleset.Group, passes []*r
 		defer cancel()
 		began := time.Now()
 		for _, p := range passes {
-			if w.repairing.Acquire(ctx, 1) != nil {
+			turns := int64(1)
+			if p.Alone {
+				turns = ConcurrentRepairs
+			}
+			if w.repairing.Acquire(ctx, turns) != nil {
 				return
 			}
 			p.Owns = owns
 			w.makePass(ctx, p)
-			w.repairing.Release(1)
+			w.repairing.Release(turns)
 			if time.Since(began) > jobTime {
 				return
 			}

@@ -141,7 +141,7 @@ type Ruler struct {
 func New(cfg Config) *Ruler {
 	cfg.WallClock = cfg.Clock.Now
 	r := &Ruler{
-		cfg: cfg, started: time.Now(), backlog: semaphore.NewWeighted(backlogPoints), repairing: semaphore.NewWeighted(concurrentRepairs),
+		cfg: cfg, started: time.Now(), backlog: semaphore.NewWeighted(backlogPoints), repairing: semaphore.NewWeighted(ConcurrentRepairs),
 		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries, partBytes: maxPartBytes, stateBytes: maxStateBytes,
 		compileNow: make(chan struct{}, 1), compiling: make(chan struct{}, 1),
 		logs:    rate.NewLimiter(1, 20),

@@ -248,6 +248,7 @@ func (r *round) settle(t *task) {
 	r.keepSeries(t.memory, t.series)
 	state := t.result.State
 	state.Text = t.state.Text
+	r.noteHidden(t)
 	r.noteUnstored(t)
 	state.Repair = r.next.Rules[t.Rule.ID].Repair
 	state.Error = cmp.Or(state.Error, eval.ErrorText(t.rejected))

@@ -23,6 +23,8 @@ const (
 
 // watching is what a worker knows of the repair.Unit that one rule holds the state of.
 type watching struct {
+	isAwaited  bool                    // as a loop with due times
+	isLarge    bool                    // Its passes must run alone.
 	units      map[uint64]*repair.Unit // by the text of each era; nil if that is no longer kept
 	nextLook   int64
 	pace       repair.Pace
@@ -217,6 +219,19 @@ func (r *round) noteChanges(u *repair.Unit, look repair.Look, changes repair.Cha
 	}
 	w.followsRevisions = false
 	w.pace.Looked(late, r.now)
+}
+
+// noteHidden makes a task's times due if a view has hidden samples from them. Those may be stored already, and so never come late.
+func (r *round) noteHidden(t *task) {
+	u := r.unitOf(t.Rule)
+	if u == nil || !t.memory.viewing.HasViewIn(t.Span) {
+		return
+	}
+	id, offset := u.Rules[0].ID, t.Rule.Group.Offset
+	if state, ok := r.next.Rules[id]; ok {
+		state.Repair = state.Repair.Owing(repair.Stretch{From: t.Span.First - offset, To: t.Span.Last() - offset})
+		r.next.Rules[id] = state
+	}
 }
 
 // noteUnstored tells the repair of a task's times whose results are not stored. Those that the cluster has refused are tried again.

@@ -130,8 +130,11 @@ func (l *changeLog) changesOf(watch repair.Watch) repair.Changes {
 	return found
 }
 
-func (g *gateway) Streams(_ context.Context, _ string, selector []*labels.Matcher, in repair.Stretch) (all []repair.Stream, _ error) {
-	err := g.call(func(faults) error {
+func (g *gateway) Streams(_ context.Context, _ string, selector []*labels.Matcher, in repair.Stretch, alone bool) (all []repair.Stream, _ error) {
+	err := g.call(func(f faults) error {
+		if f.streamsAreLarge && !alone {
+			return fault.Limit("too many samples")
+		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		for key, s := range g.series {

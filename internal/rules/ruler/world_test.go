@@ -62,6 +62,7 @@ type world struct {
 type faults struct {
 	uncommitted                                           bool // the registers' last put
 	nodesDown, registersDown, disksFull, alertmanagerDown bool
+	streamsAreLarge                                       bool   // so that only a pass that runs alone can read them
 	otherShardDown                                        bool   // one that holds nothing of the rules
 	refused, slow                                         string // queries with this text are refused, or take 40 s a step
 	refusedRange                                          string // range queries with just this text are refused

@@ -44,13 +44,14 @@ const (
 //
 // A Foreign source must have stored each sample up to the time that the reader's query is for. A written offset that is longer
 // than the reader's hides the newest of those, as in Prometheus, so the reader does not wait for them. See Rule.ViewAt.
-func (k InputKind) Allows(reader, source *Group, done int64) int64 {
+// visibleOffset is the reader's Rule.VisibleOffset.
+func (k InputKind) Allows(reader *Group, visibleOffset int64, source *Group, done int64) int64 {
 	next := source.Grid.After(done)
 	switch k {
 	case Later:
 		return next
 	case Foreign:
-		hidden := max(source.WrittenOffset()-reader.WrittenOffset(), 0)
+		hidden := max(source.WrittenOffset()-visibleOffset, 0)
 		return next - source.Offset + hidden + reader.Offset - 1
 	default:
 		return next - 1

@@ -103,7 +103,7 @@ func TestAReaderWaitsForTheSamplesThatPrometheusWouldHave(t *testing.T) {
   {name: s, query_offset: %s, rules: [{record: b, expr: x}]}]`, c.reader, c.source))
 		source := groups[1]
 		source.Grid.Phase = source.Offset
-		require.Equal(t, c.firstBarred-1, Foreign.Allows(groups[0], source, due+source.Offset-1), c)
+		require.Equal(t, c.firstBarred-1, Foreign.Allows(groups[0], groups[0].WrittenOffset(), source, due+source.Offset-1), c)
 	}
 }
 

@@ -20,6 +20,15 @@ import (
 // sees that group's last minute. Here the rule may be evaluated much later, and a View hides that minute all the same.
 // Otherwise its data would jump ahead and back around each fault, and a condition of 20 s could pass for one of 80 s.
 
+// VisibleOffset returns the longest written offset of another group that hides nothing from the rule. An alert sees what it would
+// in Prometheus. A recorded sample must become the query's answer, so a recording rule sees all that is due when it runs.
+func (r *Rule) VisibleOffset() int64 {
+	if r.Alerting {
+		return r.Group.WrittenOffset()
+	}
+	return r.Group.Offset
+}
+
 // lagging is a group that a selector reads, and that has had a written offset.
 type lagging struct {
 	rules []*Rule  // those that the selector reads
@@ -111,7 +120,7 @@ type hidden struct {
 func (r *Rule) eachHiding(at int64, visit func(l lagging, after int64)) {
 	for _, groups := range r.lagging {
 		for _, l := range groups {
-			after := l.storedUntil(at - r.Group.Delay)
+			after := l.storedUntil(at - r.Group.Offset + r.VisibleOffset())
 			if l.texts[0].Key != r.Group.Key && l.sampleAfter(after) <= at-r.Group.Offset {
 				visit(l, after)
 			}
