@@ -4,6 +4,6 @@
 
 **Cause.** A loop is repaired one time after the other. Where the repaired results meet the others, the total falls.
 
-**Fix.** Rules that read a loop go only as far as it is repaired, and wait for at most 5 minutes. The repair begins 2 s after it is saved as due, so that they have heard. Queries of users can still see the fall, and so can rules if the repair takes longer.
+**Fix.** Rules that read a loop go only as far as it is repaired, and wait for at most 5 minutes. The repair begins 2 s after it is saved as due, so that they have heard. Queries of users can still see the fall, and so can rules if the repair takes longer. **That stays open.**
 
-**Tests.** `TestNoAlertSeesARunningTotalFallWhileItIsRepaired`.
+**Tests.** `TestNoAlertSeesARunningTotalFallWhileItIsRepaired` and `TestKnownAnAlertSeesARunningTotalFallIfItsRepairTakesOverFiveMinutes`.

@@ -355,7 +355,7 @@ func TestAlertsInALoopWithARuleThatCountsAlertsMissNoneOfItsSamples(t *testing.T
 		}
 		g.loadAsWritten(file + "]")
 		time.Sleep(2 * time.Minute)
-		require.NotEmpty(t, g.notices("On"))
+		require.Equal(t, 12, g.firings("On"), "each has fired once")
 		require.False(t, g.hasResolved("On"))
 		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("On").Done), 22*time.Second)
 	})

@@ -2,12 +2,14 @@ package ruler
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/suite"
 )
 
 const twinTotals = `{record: spent, expr: 'sum by (pod) (load{pod="a"}) + (spent{pod="a"} or load{pod="a"} * 0)'},
@@ -71,5 +73,40 @@ func TestNoAlertSeesARunningTotalFallWhileItIsRepaired(t *testing.T) {
 			require.Empty(t, g.notices(name), name)
 			require.WithinDuration(t, time.Now(), time.UnixMilli(g.state(name).Done), 20*time.Second, name)
 		}
+	})
+}
+
+func TestKnownAnAlertSeesARunningTotalFallIfItsRepairTakesOverFiveMinutes(t *testing.T) {
+	suite.Large(t)
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.sendLoad("prompt", 1, -time.Minute, time.Hour)
+		g.load(`groups:
+- {name: total, interval: 5s, rules: [{record: spent, expr: "(spent or vector(0)) + sum(load)"}]}
+- {name: reader, interval: 10s, rules: [{alert: Fell, expr: "resets(spent[1h]) > 0"}]}`)
+		time.Sleep(10 * time.Minute)
+		g.sendLoad("late", 1, -11*time.Minute, time.Hour)
+		g.inflict(faults{putTakes: 2500 * time.Millisecond}, 6*time.Minute) // Each time of the repair takes a save.
+		var falsePage error
+		if g.firings("Fell") > 0 {
+			falsePage = errors.New("it has fired, though the total only rises")
+		}
+		knownbug.Open(t, "running-total-falls-in-repair", falsePage)
+	})
+}
+
+func TestKnownAlertsInALoopOfShortIntervalsCanMissASample(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		file := `groups: [{name: source, interval: 8s, rules: [{record: n, expr: count(ALERTS) or vector(0)}]}`
+		for i := range 6 {
+			file += fmt.Sprintf(`, {name: r%d, interval: 3s, rules: [{alert: On, expr: "last_over_time(n[8s])", labels: {i: "%[1]d"}}]}`, i)
+		}
+		g.loadAsWritten(file + "]")
+		time.Sleep(2 * time.Minute)
+		require.NotEmpty(t, g.notices("On"))
+		var flapping error
+		if g.firings("On") > 6 {
+			flapping = errors.New("alerts have ended and fired again, though their condition always held")
+		}
+		knownbug.Open(t, "loop-slack-resolves-alerts", flapping)
 	})
 }
