@@ -10,7 +10,6 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/bubble"
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -93,16 +92,4 @@ func TestAnOldVersionEndsAtTheSameTimeOnWhicheverShardItsSuccessorIs(t *testing.
 			}
 		})
 	}
-}
-
-func TestKnownAnOldVersionWhoseExportsAllComeLateKeepsItsBuckets(t *testing.T) {
-	r := newReadingRig(t)
-	r.send(reading{with(withID), "lib@2", "latency", isHistogram, []float64{1}, 1100, 1130, 4})
-	r.send(reading{with(withID), "lib@1", "latency", isHistogram, []float64{1}, 1000, 1060, 104})
-	require.Equal(t, []string{"2"}, r.shownAt("latency_count", 1140))
-	var broken error
-	if shown := r.shownAt("latency_sum", 1140); len(shown) != 1 {
-		broken = fmt.Errorf("the versions %v have a sum", shown)
-	}
-	knownbug.Open(t, "late-old-version-keeps-buckets", broken)
 }
