@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/memory"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 func openShardWith(t *testing.T, opts store.Options) *storetest.Shard {
@@ -123,8 +124,10 @@ func TestReadsAreRightWhateverRoomIndexesHave(t *testing.T) {
 }
 
 // If this fails, an index keeps something that it does not count, and that would lower the series limit.
-// It is not parallel, since it weighs the process' heap.
 func TestIndexesAreSmallAndCountedAndGiveWayToSeries(t *testing.T) {
+	if !suite.Alone(t) {
+		return
+	}
 	const metrics, pods, total = 8, 5000, 128 << 20
 	budget := memory.New(total)
 	sh := openShardWith(t, store.Options{MaxIndexBytes: total / 2, Budget: budget})

@@ -185,11 +185,13 @@ func (tr pairTrouble) play(tb testing.TB, scrapes int) (f *pairFleet, atRest, he
 	return f, atRest, heap, counted
 }
 
-// It is not parallel, since it weighs the process' heap. That can also shrink, as what earlier tests have left is freed.
 func TestAPairStaysSmallAndCountedThroughTrouble(t *testing.T) {
 	troubles := pairTroubles(6000)
 	for _, tr := range troubles[:suite.Size(3, len(troubles))] {
 		t.Run(tr.name, func(t *testing.T) {
+			if !suite.Alone(t) {
+				return
+			}
 			f, atRest, heap, counted := tr.play(t, 6)
 			t.Logf("%.0f bytes a series at rest, and then %.0f, of which %.0f are counted", atRest, heap, counted)
 			require.Less(t, heap-atRest, tr.growth)

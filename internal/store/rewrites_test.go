@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suite"
 )
 
 // containerSeries has long labels, which it shares with the other metrics of its container.
@@ -42,6 +43,9 @@ func TestRewritesOfEverySeriesLeaveLittleMemory(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if !suite.Alone(t) {
+				return
+			}
 			sh := storetest.New(t)
 			scrapeContainers(sh, series, now)
 			sh.Flush()
@@ -69,6 +73,9 @@ func TestRewritesOfEverySeriesLeaveLittleMemory(t *testing.T) {
 
 // A reader's mark keeps each returning series' Surprise in memory.
 func TestTheEventsOfAReturnHaveNoCopyOfTheLabels(t *testing.T) {
+	if !suite.Alone(t) {
+		return
+	}
 	const series, now = 20_000, int64(1e12)
 	sh := storetest.New(t)
 	scrapeContainers(sh, series, now)

@@ -34,8 +34,6 @@ const (
 
 // A node keeps to its memory by what it counts. If this fails, some structure that grows with the series or the samples is
 // missing from store.SeriesMemory, from store.Flushable, or from a pool or a cache of the budget.
-//
-// It is not parallel, since it weighs the process' heap.
 func TestANodeCountsWhatEachKindOfTrafficTakes(t *testing.T) {
 	kinds := []struct {
 		name    string
@@ -121,6 +119,9 @@ func TestANodeCountsWhatEachKindOfTrafficTakes(t *testing.T) {
 		t.Run(kind.name, func(t *testing.T) {
 			if !kind.isCheap {
 				suite.Large(t)
+			}
+			if !suite.Alone(t) {
+				return
 			}
 			w := newWeighing(t)
 			kind.run(w)
