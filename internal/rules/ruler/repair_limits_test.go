@@ -110,3 +110,25 @@ func TestKnownAlertsInALoopOfShortIntervalsCanMissASample(t *testing.T) {
 		knownbug.Open(t, "loop-slack-resolves-alerts", flapping)
 	})
 }
+
+func TestKnownAnAlertOnARunningTotalFallsBehindBesideASenderThatLags(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		const lag, every = 90 * time.Second, 5 * time.Second
+		g.sendLoad("prompt", 1, -time.Minute, time.Hour)
+		g.loadAsWritten(`groups:
+- {name: total, interval: 5s, rules: [{record: spent, expr: "(spent or vector(0)) + sum(count_over_time(load[10s]))"}]}
+- {name: reader, interval: 5s, rules: [{alert: Fell, expr: "resets(spent[5m]) > 0"}]}`)
+		time.Sleep(time.Minute)
+		var behind time.Duration
+		for range 6 * time.Minute / every {
+			g.sendLoad("late", 1, -lag, -lag+every-time.Millisecond)
+			time.Sleep(every)
+			behind = max(behind, time.Since(time.UnixMilli(g.state("Fell").Done)))
+		}
+		var late error
+		if behind > time.Minute {
+			late = fmt.Errorf("the alert was %v behind", behind)
+		}
+		knownbug.Open(t, "loop-repair-holds-alerts", late)
+	})
+}
