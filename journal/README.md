@@ -14,7 +14,7 @@ kept up to date. [docs/](../docs/architecture.md) describes the product as it is
 | rules | | [rules](rules.md), [rules under faults](rules-under-faults.md), [late senders](rules-and-late-senders.md), [repairing recorded samples](repair.md), [backfill](backfill-by-stretches.md), [edits](edits-have-times.md), [both checked](repair-checked.md), [their last wrong answers](rules-last-rows.md), [readers wait](readers-wait.md), [repair by times](repair-by-times.md) |
 | the cluster | [series to shards](series-placement.md), [shards to nodes](placement.md), [the controller](controller.md), [100 to 1,000 nodes](fleet.md), [separate machines](scale.md), [fencing](fencing.md), [arbiters](arbiters.md), [rolling restarts](rolling-restart.md) | [hot shards](hot-shards.md), [asking fewer nodes](fewer-nodes.md), [the leader as a state machine](leader.md), [changing tokens](credentials.md), [an operator's tools](operator-tools.md), [founding](founding.md), [the Helm chart](helm-chart.md), [capacity](capacity.md), [outages and stops](outages.md), [the feature level](feature-level.md), [dropping level 1](dropping-level-1.md), [widening a metric](widening.md), [sources whole](sources-whole.md), [when to widen](widening-policy.md), [a move ends](moves-that-end.md), [the first scrape](first-scrape.md), [hot teams](hot-teams.md), [a billion series on paper](a-billion-on-paper.md), [and on machines](a-billion.md), [dividing a hot shard's summaries](division.md), [the query page](query-page.md), [room in bytes](room-in-bytes.md) |
 | faults | [real processes](faults.md), [a slow disk](slow-disk.md), [the independent check](independent-check.md), [the soak](soak.md), [the check on separate machines](separate-machines.md), [end-to-end tests](acceptance.md), [a new user's trial](new-user.md) | [a second new user's trial](second-new-user.md), [planted bugs](planted-bugs.md), [the strictness of the tests](test-strictness.md), [the last check](last-check.md), [pairs and OTLP checked](pairs-and-otlp-checked.md), [the ways out checked](ways-out-checked.md), [markers and exemplars checked](check-of-markers-and-exemplars.md), [repairs checked](independent-check-of-repairs.md), [seals, and a record of faults](independent-record-of-faults.md), [the check of tiles](tiles-checked.md), [the check of widening](widening-checked.md), [the headroom work checked](headroom-checked.md), [the store and the spares checked](store-and-spares-checked.md), [the write path with keys checked](keys-checked.md), [the rebuilt path of a sample checked](sample-path-checked.md), [the old bugs' cases on the release](release-cases.md), [the release check after 0.5.0](release-check.md), [a record of clients before the release](release-record.md) |
-| speed | [the figures of 0.1.0](figures-0.1.0.md), [those of 0.2.0 to 0.4.0](figures-0.2.0-to-0.4.0.md), [those after 0.5.0](figures-after-0.5.0.md), [the workload](workload.md), [the baseline](baseline.md), [comparing with peers](peers.md), [what each layer earns](layers.md), [going wide](survey.md), [refreshes](refresh.md), [wide panels](wide-panels.md), [giant panels](giant-panels.md), [gzip](gzip.md), [the highest query rate](query-rate.md), [memory](memory.md), [a node's footprint](footprint.md) | [the roofline of a query](roofline.md), [every run on separate machines](roofline-runs.md), [one machine](one-machine.md), [the collector and the compiler's profile](collector.md), [what the fixes cost](cost-of-the-fixes.md), [what streams and tags cost](cost-of-streams-and-tags.md), [what a gateway costs](gateway-cost.md), [full load on tiles](full-load-on-tiles.md), [headroom on separate machines](headroom-runs.md), [what the fixes after 0.4.0 cost](cost-of-fixes.md), [what level 3 costs](cost-of-level-3.md), [the estate as a workload](the-estate-workload.md), [where its time goes](where-the-time-goes.md) |
+| speed | [the figures of 0.1.0](figures-0.1.0.md), [those of 0.2.0 to 0.4.0](figures-0.2.0-to-0.4.0.md), [those after 0.5.0](figures-after-0.5.0.md), [the workload](workload.md), [the baseline](baseline.md), [comparing with peers](peers.md), [what each layer earns](layers.md), [going wide](survey.md), [refreshes](refresh.md), [wide panels](wide-panels.md), [giant panels](giant-panels.md), [gzip](gzip.md), [the highest query rate](query-rate.md), [memory](memory.md), [a node's footprint](footprint.md) | [the roofline of a query](roofline.md), [every run on separate machines](roofline-runs.md), [one machine](one-machine.md), [the collector and the compiler's profile](collector.md), [what the fixes cost](cost-of-the-fixes.md), [what streams and tags cost](cost-of-streams-and-tags.md), [what a gateway costs](gateway-cost.md), [full load on tiles](full-load-on-tiles.md), [headroom on separate machines](headroom-runs.md), [what the fixes after 0.4.0 cost](cost-of-fixes.md), [what level 3 costs](cost-of-level-3.md), [and level 4](cost-of-level-4.md), [the estate as a workload](the-estate-workload.md), [where its time goes](where-the-time-goes.md) |
 | the code | [a review of the design](design-review.md) | [one step a line](style-pass.md), [a steady CI](steady-ci.md) |
 
 [bugs/](bugs) has one entry for each bug that testers found in 0.2.0 or later. [Outcomes](outcomes.md) says what became of each suspicion about 0.4.0, and [Caveats](caveats-since-0.2.md) of seven that the manual has gained.
