@@ -74,3 +74,7 @@ Folders that 0.6.0 had left in a crash loop, after three kills of each node, sta
 The first backlog was bound by the cores, and the node that I watched refused no entry in its first 45 s. With the old sixteenth still in place a node wrote 60 checkpoints a second, in 30% of its time.
 
 One node of 1 GiB peaked at 90 after a late scrape at 84% of its limit, at 88 after a backlog at 92%, and at 87 with 600,000 histograms. The cost to plain writes was not measured, since the machine was never idle.
+
+## At 4 GiB
+
+One node of 4 GiB with 10.2 million series, 83% of its limit, took a late scrape of them all. It peaked at 90% of `--memory`, every write got 204, and a new service got in. That is one run, on f394eeff. 0.6.0 was killed at that fill. The other triggers were not run at this size.

@@ -19,3 +19,8 @@ and the choice among thousands of streams still does not stop with its query.
 **Cost.** One more look-up for a request that defines streams under a quota, and an optional field in its reply.
 
 **Test.** `TestAQuotaCountsASeriesReplicasOnceAndBoundsThem`. It replaces a test that demanded 500 stored replicas.
+
+## That fix made a new bug
+
+The model that tested it restored a series that had had 110 replicas' names over 14 days. The live sender's next name then got 400. Streams that only a load has brought no longer count, as its series do not.
+`TestLoadedReplicasAreNoneOfThoseThatAQuotaCounts` shows it.
